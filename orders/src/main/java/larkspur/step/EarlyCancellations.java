@@ -1,14 +1,14 @@
 package larkspur.step;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Subject;
 import larkspur.spi.Table;
+import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
 import larkspur.step.v1.EarlyCancellation;
 import larkspur.step.v1.StepRow.Cancellation;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class EarlyCancellations {
     private static final Table<EarlyCancellation> ROWS = new Table<>('c', EarlyCancellation.getDefaultInstance());
 
-    /** Empty rows, by `aging_from` and order. A split leaves them in both halves. */
-    private static final Table<EarlyCancellation> BY_AGE = new Table<>('e', EarlyCancellation.getDefaultInstance());
+    /** Set to each row's `aging_from`. */
+    private static final Timer<Empty> AGING = new Timer<>(new Table<>('e', Empty.getDefaultInstance()));
 
     private static final Duration LONGEST_WAIT = Duration.ofDays(30);
 
@@ -63,20 +63,9 @@ final class EarlyCancellations {
     }
 
     /** Returns whether it may have left some. */
-    static boolean sweep(Transaction tx, Duration budget, int most) {
-        List<ByteString> due = new ArrayList<>();
-        BY_AGE.scan(
-                tx,
-                ByteString.EMPTY,
-                ByteString.EMPTY,
-                (key, _) -> Bytes.longAt(key, 0) <= tx.elapsedMillis() - budget.toMillis()
-                        && due.add(key)
-                        && due.size() < most);
-        for (ByteString key : due) {
-            BY_AGE.delete(tx, key);
-            ROWS.delete(tx, key.substring(Long.BYTES));
-        }
-        return due.size() == most;
+    static boolean sweep(Transactions store, Duration budget, int most) {
+        return AGING.fire(
+                store, tx -> tx.elapsedMillis() - budget.toMillis(), most, (tx, order, _) -> ROWS.delete(tx, order));
     }
 
     static void divide(Transaction tx, Half half) {
@@ -92,7 +81,7 @@ final class EarlyCancellations {
     private static void remove(Transaction tx, Subject order) {
         EarlyCancellation old = ROWS.get(tx, order.key());
         if (old != null) {
-            BY_AGE.delete(tx, Bytes.of(old.getAgingFrom()).concat(order.key()));
+            AGING.cancel(tx, old.getAgingFrom(), order.key());
             ROWS.delete(tx, order.key());
         }
     }
@@ -100,7 +89,7 @@ final class EarlyCancellations {
     private static void put(Transaction tx, Subject order, Cancellation stage, Duration wait) {
         remove(tx, order);
         long agingFrom = tx.elapsedMillis() + wait.toMillis();
-        BY_AGE.put(tx, Bytes.of(agingFrom).concat(order.key()), EarlyCancellation.getDefaultInstance());
+        AGING.set(tx, agingFrom, order.key(), Empty.getDefaultInstance());
         ROWS.put(
                 tx,
                 order.key(),

@@ -211,6 +211,6 @@ record Replaying(OpenStep step) {
     private void awaitReversal(@Nullable CallKey reversed, Call next) {
         step.hold = step.hold.failingSince(0);
         step.enter(new Reversing(reversed, next, null, true));
-        ReversalWaits.add(step.tx, step.subject, step.replay, 0);
+        ReversalWaits.add(step, 0);
     }
 }

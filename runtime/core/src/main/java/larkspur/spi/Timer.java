@@ -1,0 +1,97 @@
+package larkspur.spi;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import larkspur.platform.ShardRange;
+
+/**
+ * Durable timeouts of subjects, as rows that are ordered by when they are due. Only those that are due are read, so there may be any
+ * number. A split leaves them in both halves, and each half drops the other's as they come due.
+ *
+ * <p>A timeout can fire late, and after it was cancelled if its handler had thrown. So a handler checks the subject's state.
+ *
+ * @param <M> what the handler is told besides the subject
+ */
+public record Timer<M>(Table<M> table) {
+    /** A timeout whose handler throws is put off by this much, so that it holds up no other. */
+    private static final long PAUSE_AFTER_A_FAILURE_MILLIS = 10_000;
+
+    public interface Handler<M> {
+        /** The timeout's row has been deleted in the same transaction. */
+        void onTimeout(Transaction tx, ByteString subject, M row);
+    }
+
+    /** Replaces the subject's timeout at that very time, and no other. The time must not be negative. */
+    public void set(Rows rows, long dueMillis, ByteString subject, M row) {
+        table.put(rows, keyOf(dueMillis, subject), row);
+    }
+
+    public void cancel(Rows rows, long dueMillis, ByteString subject) {
+        table.delete(rows, keyOf(dueMillis, subject));
+    }
+
+    /**
+     * Handles the earliest timeouts that are due, each in a transaction of its own.
+     *
+     * @param clock the present, on the clock that the timeouts were set by
+     * @return whether more may be due
+     */
+    public boolean fire(Transactions store, ToLongFunction<Transaction> clock, int most, Handler<M> handler) {
+        record Due<M>(ByteString key, M row) {}
+        List<Due<M>> due = new ArrayList<>();
+        store.attempt(tx -> {
+            long now = clock.applyAsLong(tx);
+            table.lenient()
+                    .scan(
+                            tx,
+                            ByteString.EMPTY,
+                            ByteString.EMPTY,
+                            (key, row) ->
+                                    Bytes.longAt(key, 0) <= now && due.add(new Due<>(key, row)) && due.size() < most);
+            return true;
+        });
+        for (Due<M> timeout : due) {
+            ByteString subject = subjectOf(timeout.key);
+            boolean threw = store.attempt(tx -> {
+                        table.delete(tx, timeout.key);
+                        if (owns(tx.range(), subject)) {
+                            handler.onTimeout(tx, subject, timeout.row);
+                        }
+                        return true;
+                    })
+                    .isEmpty();
+            if (threw) {
+                store.attempt(tx -> {
+                    table.delete(tx, timeout.key);
+                    long later = clock.applyAsLong(tx) + PAUSE_AFTER_A_FAILURE_MILLIS;
+                    while (table.lenient().get(tx, keyOf(later, subject)) != null) {
+                        later++;
+                    }
+                    set(tx, later, subject, timeout.row);
+                    return true;
+                });
+            }
+        }
+        return due.size() == most;
+    }
+
+    /** For a timer whose few and short timeouts are all that keeps their subjects open, so that a split must read them. */
+    public WorkTable<M> asWork(String kind) {
+        return WorkTable.of(kind, table, (key, _) -> subjectOf(key));
+    }
+
+    private static boolean owns(ShardRange range, ByteString subject) {
+        return range.contains(
+                Byte.toUnsignedInt(subject.byteAt(0)) << Byte.SIZE | Byte.toUnsignedInt(subject.byteAt(1)));
+    }
+
+    private static ByteString keyOf(long dueMillis, ByteString subject) {
+        return Bytes.of(dueMillis).concat(subject);
+    }
+
+    private static ByteString subjectOf(ByteString key) {
+        return key.substring(Long.BYTES);
+    }
+}
