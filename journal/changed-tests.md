@@ -640,6 +640,10 @@ The simulation no longer holds the cluster to [a split that only its twin grante
   - The case "void, 403" became "void, 401". A void's 403 is in `StripeErrorsTest.aVoidThatStripeTurnsDownIsParkedAtOnceAndCanBeReplayed`.
   - The expected failure `aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` demanded the opposite of `aRefundThatStripeHoldsUpIsSentAgainOnlyIf…`, which keeps its check of the money. It is replaced by a test of the operator's way out. The behaviour has not changed.
 
+**A second reader** compared these with 0.5.0's tests, and found them as strict. The removed test of K16 made two claims. That a request which executes a day late is paid once is still asserted, by the case "300, 409" of
+`aRefundThatStripeHoldsUpIsSentAgainOnlyIf…`, which was there before. That the look-up meanwhile says `refunded` could hold only if a second request were sent, which would break the first claim.
+The void of a processing intent may answer `nothing`, since it closes a key that never had a verdict, and the test still ends with no money held. Each of `LastGuardTest`'s eight cases has a successor, with the same exact count of pages.
+
 ### Restores
 
 All follow from changed promises.
@@ -713,3 +717,7 @@ All follow from changed promises.
 - `ApiTest` expects the token 0 on a first try. `RealOrdersIT` waits for the dispatch, and expects `order_unknown` for an unknown id of the right form. `JoinedNodeSettingsIT` expects a change of key to be unconfirmed while a node is down.
 - `tests/upgrade/test` also takes the simulators forward, back and forward again, between two loads.
 - `truth.test.js` waits for the console's figures as well as its findings, since two requests now bring them.
+
+**A second reader** compared the changes to `UpgradedLogTest`, `DataFolderTest`, `ResolutionTest`, `ApiTest`, `RealOrdersIT` and `tests/upgrade/test` with 0.5.0's. All but the first are as strict or stricter.
+`UpgradedLogTest`'s two cases never passed, and their successor asks for less: an operator who confirms an old log is still believed. That follows from the design, since no file of those releases tells the two logs apart.
+The reader changed one text in `ReleasesTest`, whose message gave a refused node's version as the cluster's.

@@ -104,5 +104,5 @@ An ordinary order pays nothing. A refused confirmation costs up to two more read
 
 - A 5xx or a 429 that lasts for one card still reads `payment_unavailable`. It is Stripe that fails there, and the gate keeps such orders apart.
 - An order whose answer was lost first reads `payment_unavailable`, whatever its look-up then finds. So does a replay, for up to five minutes, if Stripe won't even show the intent that it must void.
-- The four days come from memory of Stripe's table of holds, whose shortest online window is 4 days and 18 hours. A hold that ends sooner gives `no_hold`, and no goods leave.
+- The four days were first written from memory. [Stripe's table of holds](https://docs.stripe.com/payments/place-a-hold-on-a-payment-method) bears them out: its shortest online window is Visa's for a merchant-initiated payment, at 4 days and 18 hours. Only in-person holds are shorter, and the adapter makes none. A hold that ends sooner gives `no_hold`, and no goods leave.
 - The words "required permissions" come from memory too. If they are wrong, a key that may not write parks its orders, where it should make them wait.

@@ -28,6 +28,18 @@ Nobody but its author has tried any of these fixes on real processes yet. These 
 - Give one order each status or 4xx at each step, beside healthy orders, and watch its `reason` and the gate.
 - Capture and refund by hand at each stage.
 
+A model tester who wrote none of it ran these on 9d097223, with one node, PostgreSQL and a fake of Stripe that dates its intents and honours `created[gte]`. It found no loss and no wrong answer.
+
+| Run | Result |
+|---|---|
+| 286 orders at 14 a second, a quarter of them cancelled, through two adapters behind a TCP balancer. The fake listed a fifth of its intents 1 or 4 s late, throttled a tenth of the lists, and lost 3% of confirmations, captures and cancellations or their answers. A dump that was 6 s old was restored under the load | After `recover --replay`, 221 orders had exactly one charge and 65 no hold. Every repeated key gave its first order |
+| 200 refunds pending through a killed node and a restore, and then 160 paid and 40 failed | All read right 6 s after their end, and Stripe had 200 refunds |
+| Holds captured by hand in full, in part and for more, or cancelled, with and without a cancellation of the order | Each ended as docs/stripe.md says |
+
+Two things are as documented, and may surprise. In the 20 s after a restart, those 200 young refunds made 127 requests a second, which is above Stripe's default limit, so the gate would have to pace them.
+A hold that is captured in full and refunded, both by hand, counts as the order's capture, and the goods leave.
+Not tried: a pooler, a restore during the first reading, a replay with another customer's card, a split with pending refunds, and each 4xx beside healthy orders.
+
 ## Restores
 
 - Restore with `--before` under each provider fault, leave the orders parked, and look for any hold or capture. Try it with a sold-out item, with services apart, twice in a row, and at cluster version 5 with a node of 0.5.0 put back afterwards.
@@ -71,3 +83,13 @@ Poll `GET /v1/health` each second beside a sale, and look for `"status": "ok"` w
 
 - Start this release on version-4 folders while nodes of 0.4.0 or 0.5.0 start later. Run `migrate` with and without the mounts.
 - Race replays, dismissals and cancellations against refused undos, with the services on separate nodes.
+
+A model tester who wrote none of it ran these on 9d097223, and found no loss.
+
+| Run | Result |
+|---|---|
+| The kept folders of 0.4.0 under 0.5.0 at version 4, with one node replaced by this release | It exited with the command that raises the version, and no byte of its folder changed |
+| The same folders under this release, and then one node of 0.5.0 on its version-4 folder | The others refused it, and `status` named it. The text wrongly said that the cluster was at version 4, which is mended |
+| 80 cancelled orders with intake and the steps on separate nodes, and Stripe's fake turning down three voids in four. 1,076 replays, 640 cancellations and 250 dismissals raced through all six nodes | 72 orders read `hold: none` and had none. The 8 that were dismissed read `unknown`, and no void had gone on behind their dismissals. The other 242 dismissals got 409 |
+
+Not tried: a node of 0.4.0 itself, of which no build was at hand, and `migrate` with mounts.

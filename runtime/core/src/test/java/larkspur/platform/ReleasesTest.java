@@ -32,7 +32,7 @@ class ReleasesTest {
     void aNodeThatHasTakenOlderDataOverDoesNotConnectToOneThatStillRunsAtItsVersion() {
         assertThat(Releases.mismatch(THIRD, Releases.versionOfData(THIRD, 4), SECOND, 4)
                         .orElseThrow())
-                .endsWith("The cluster is at version 4");
+                .endsWith("It is at cluster version 4");
     }
 
     @Test
