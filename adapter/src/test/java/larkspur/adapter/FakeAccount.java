@@ -103,6 +103,22 @@ public final class FakeAccount {
                 .forEach(intent -> intent.put("status", "canceled").put("amount_capturable", 0));
     }
 
+    /** As each shopper does in a browser, with the intent's client secret. */
+    public synchronized void answerChallenges(boolean passed) {
+        withStatus("requires_action").forEach(intent -> {
+            if (passed) {
+                hold(intent);
+            } else {
+                decline(intent, "code", "payment_intent_authentication_failure");
+            }
+        });
+    }
+
+    /** A browser can also confirm a declined intent again, with another card. */
+    synchronized void confirmDeclinedIntents() {
+        withStatus("requires_payment_method").forEach(FakeAccount::hold);
+    }
+
     public synchronized void finishProcessing() {
         withStatus("processing").forEach(FakeAccount::hold);
     }
@@ -194,7 +210,7 @@ public final class FakeAccount {
         if (amount < 50 || amount > 99_999_999) {
             return error(400, "param", "amount", "code", amount < 50 ? "amount_too_small" : "amount_too_large");
         }
-        if (!given.get("customer").matches("cus_1|cus_other")) {
+        if (!given.getOrDefault("customer", "cus_1").matches("cus_1|cus_other")) {
             String hint = given.get("customer").equals("cus_live") ? "; a similar object exists in live mode" : "";
             return error(400, "param", "customer", "code", "resource_missing", "message", "No such customer" + hint);
         }
@@ -204,7 +220,7 @@ public final class FakeAccount {
         ObjectNode intent = object("payment_intent", "pi_" + intents.size(), given)
                 .put("status", "requires_confirmation")
                 .put("amount", amount);
-        Stream.of("currency", "customer", "payment_method", "capture_method")
+        Stream.of("currency", "customer", "payment_method", "capture_method", "transfer_group")
                 .forEach(name -> intent.put(name, given.get(name)));
         intents.put(text(intent, "id"), intent);
         return show(intent, given);
@@ -220,7 +236,9 @@ public final class FakeAccount {
             case "pm_authenticate" ->
                 "true".equals(given.get("error_on_requires_action"))
                         ? decline(intent, "code", "authentication_required")
-                        : show(intent.put("status", "requires_action"), given);
+                        : show(
+                                intent.put("status", "requires_action").put("return_url", given.get("return_url")),
+                                given);
             default -> {
                 onConfirmed.accept(hold(intent));
                 yield show(intent, given);

@@ -93,7 +93,8 @@ class StripeAdapterIT {
                             "payment",
                             "--url=" + cluster.payment().url(),
                             "--provider-key=" + KEY,
-                            "--payment-token=" + GOOD_CARD)
+                            "--payment-token=" + GOOD_CARD,
+                            "--challenged-token=cus_1/pm_authenticate")
                     .succeeded();
             charge("after-the-check");
             assertThat(cluster.run("recover").succeeded().out()).contains("nothing was changed");

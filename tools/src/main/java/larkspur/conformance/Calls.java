@@ -33,6 +33,10 @@ record Calls(Role role, SampleOrder sample) {
         return call(Operation.CAPTURE, hold.order()).with("of", hold.key());
     }
 
+    Call resume(Call challenged) {
+        return call(Operation.RESUME, challenged.order()).with("of", challenged.key());
+    }
+
     /** A call of the same order. */
     Call after(Call earlier, Operation operation) {
         return call(operation, earlier.order());

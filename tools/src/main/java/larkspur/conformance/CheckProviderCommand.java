@@ -93,6 +93,7 @@ public final class CheckProviderCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         List<Rule> rules = Stream.of(Rule.values())
                 .filter(rule -> rule.appliesTo(role, !key.isEmpty()))
+                .filter(rule -> rule != Rule.CHALLENGES || !sample.challengedToken.isEmpty())
                 .toList();
         int broken = 0;
         for (Rule rule : rules) {

@@ -8,6 +8,7 @@ enum Operation {
     CAPTURE("captured"),
     VOID("voided"),
     REFUND("refunded"),
+    RESUME("authorized"),
     CHECK("in_stock"),
     RESERVE("reserved"),
     RELEASE("released"),

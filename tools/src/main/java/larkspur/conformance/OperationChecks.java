@@ -103,6 +103,33 @@ final class OperationChecks {
         require(caller.close(half).showsSuccessOf(half), "a look-up leaves out %s", half);
     }
 
+    /** Nobody answers the challenge, so what follows a passed one is not checked. */
+    static void challenges(Caller caller) {
+        Calls calls = caller.calls;
+        String token = calls.sample().challengedToken;
+        caller.expect(
+                "an authorize with --challenged-token and no shopper",
+                calls.first(Operation.AUTHORIZE).with("payment_token", token),
+                "declined");
+
+        Call asked = calls.first(Operation.AUTHORIZE).with("payment_token", token);
+        asked.body().put("interactive", true).put("return_url", "https://shop.example/return");
+        Reply reply = caller.expect("an interactive authorize with --challenged-token", asked, "action_required");
+        require(
+                !reply.field("payment_reference").isEmpty(),
+                "a storefront finds the challenge by its payment_reference, but got %s",
+                reply);
+        require(
+                "action_required".equals(caller.close(asked).verdictOf(asked).get("result")),
+                "a look-up leaves out the challenge of %s",
+                asked);
+        caller.expect("a resume of an open challenge", calls.resume(asked), "action_required");
+        caller.expect("a second authorize beside an open challenge", calls.again(asked), "blocked");
+        caller.succeed(calls.undo(asked));
+        caller.expect("a resume after the void", calls.resume(asked), "declined");
+        caller.succeed(calls.again(asked));
+    }
+
     static void executeBefore(Caller caller) {
         Instant now = ServiceChecks.adaptersTime(caller);
         for (Operation operation : caller.calls.role().undoable()) {

@@ -18,6 +18,7 @@ enum Rule {
     HOLDS("A hold tells its end, and a decline holds nothing", OperationChecks::holds),
     CAPTURES("A hold is either captured or voided", OperationChecks::captures),
     REFUNDS("Only a charge is refunded, and once for each key", OperationChecks::refunds),
+    CHALLENGES("A payment that needs its shopper stands until its void", OperationChecks::challenges),
     EXECUTE_BEFORE("Nothing is reserved or booked after Execute-Before", OperationChecks::executeBefore),
     DISPATCH("Booked goods wait for their dispatch", DispatchChecks::waiting),
     IMMEDIATE_BOOKINGS("A booking from a cluster at version 5 waits for nothing", DispatchChecks::atVersion5),
@@ -55,7 +56,7 @@ enum Rule {
     boolean appliesTo(Role role, boolean hasKey) {
         return switch (this) {
             case CREDENTIAL -> hasKey;
-            case HOLDS, CAPTURES, REFUNDS -> role == Role.PAYMENT;
+            case HOLDS, CAPTURES, REFUNDS, CHALLENGES -> role == Role.PAYMENT;
             case EXECUTE_BEFORE, DISPATCH, IMMEDIATE_BOOKINGS, RELEASED_GOODS -> role == Role.WAREHOUSE;
             default -> true;
         };

@@ -24,6 +24,13 @@ final class SampleOrder {
     String declinedToken = "tok_decline";
 
     @Option(
+            names = "--challenged-token",
+            paramLabel = "TOKEN",
+            description =
+                    "A card that needs its shopper, as for 3-D Secure. Without it, such payments are not checked.")
+    String challengedToken = "";
+
+    @Option(
             names = "--amount",
             paramLabel = "N",
             description = "Of each order, in minor units. Default: ${DEFAULT-VALUE}.")
@@ -68,7 +75,7 @@ final class SampleOrder {
             case CHECK -> addLines(addMoney(body));
             case RESERVE -> addLines(body);
             case BOOK -> addLines(body).putPOJO("dispatch_to", shipTo);
-            case VOID, RELEASE, UNBOOK, DISPATCH -> {}
+            case VOID, RESUME, RELEASE, UNBOOK, DISPATCH -> {}
         }
         return body;
     }

@@ -65,7 +65,7 @@ final class Books {
         keysForgottenUpTo = totals.keysForgottenUpTo;
         stats = totals.stats;
         provider.operations().stream()
-                .filter(operation -> operation != Operation.LOOKUP)
+                .filter(operation -> operation != Operation.LOOKUP && operation != Operation.RESUME)
                 .forEach(operation -> stats.executed.putIfAbsent(operation, 0L));
         for (Row row : store.scan(Table.COUNTERS, EMPTY, Integer.MAX_VALUE)) {
             counters.put(new String(row.key(), UTF_8), number(row.value()));

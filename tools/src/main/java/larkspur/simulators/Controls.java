@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** This region's faults, settings, stock and stats. No fault touches them. A request is checked whole before it changes anything. */
@@ -52,6 +53,25 @@ final class Controls {
                 exchange,
                 body -> setStock(keeper, sku, body),
                 () -> Collections.singletonMap("units", books.freeUnits(sku)));
+    }
+
+    /** Plays the shopper whom a payment waits for. */
+    void challenge(Exchange exchange) {
+        if (!exchange.request().method().equals("POST")) {
+            exchange.respond(Answers.wrongMethod("POST"));
+            return;
+        }
+        record Answer(
+                @Nullable String paymentReference, @Nullable Boolean passed) {}
+        Answer given = Json.parse(exchange.request().body(), Answer.class);
+        if (given.paymentReference == null || given.passed == null) {
+            throw new BadInput("the answer to a challenge needs payment_reference, and passed as true or false");
+        }
+        answer(
+                exchange,
+                new Challenges(books, keys).answer(given.paymentReference, given.passed)
+                        ? Answers.READY
+                        : Answers.problem(404, "not_found", "this region has no open challenge of that payment"));
     }
 
     void stats(Exchange exchange) {

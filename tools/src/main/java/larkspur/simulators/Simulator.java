@@ -110,6 +110,7 @@ public final class Simulator implements HttpHandler {
         addControl("stats", controls::stats, all::stats);
         addControl("ledger", ledgers::json, all::ledger);
         addControl("stock-ledger", ledgers::stock, all::wholeLedger);
+        routes.put(ALL + "challenges", controls::challenge);
         routes.put(OWN + "calls", ledgers::binary);
         if (stockroom instanceof StockKeeper keeper) {
             skuRoutes.put(

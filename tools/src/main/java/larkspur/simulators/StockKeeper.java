@@ -2,8 +2,10 @@ package larkspur.simulators;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import larkspur.simulators.Store.Table;
 import larkspur.transport.Exchange;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StockKeeper implements Stockroom {
     private static final String LAST_SETTING = "setting";
+
+    private static final int LONGEST_FIELD = 255;
 
     private final Books books;
     private final Regions regions;
@@ -32,6 +36,23 @@ final class StockKeeper implements Stockroom {
     @Override
     public void catchUp(Consumer<Availability> then) {
         then.accept(Availability.IN_STOCK);
+    }
+
+    @Override
+    public @Nullable String shortLines(List<Contents.Line> lines) {
+        Map<String, Long> taken = new HashMap<>();
+        StringJoiner named = new StringJoiner(",");
+        for (int index = 0; index < lines.size(); index++) {
+            Contents.Line line = lines.get(index);
+            Long free = books.freeUnits(line.sku());
+            long left = free == null ? Long.MAX_VALUE : Math.max(0, free - taken.getOrDefault(line.sku(), 0L));
+            taken.merge(line.sku(), (long) line.quantity(), Long::sum);
+            String entry = index + ":" + left;
+            if (left < line.quantity() && named.length() + entry.length() < LONGEST_FIELD) {
+                named.add(entry);
+            }
+        }
+        return Calls.given(named.toString());
     }
 
     void set(String sku, @Nullable Long units, Instant now) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Says whether a reservation can have all of its units. A warehouse has one count for each SKU, however many its regions. */
 sealed interface Stockroom permits StockKeeper, StockBranch {
@@ -43,4 +44,9 @@ sealed interface Stockroom permits StockKeeper, StockBranch {
 
     /** Calls back once this region has every setting so far and the keeper has its releases, or with UNKNOWN. */
     void catchUp(Consumer<Availability> then);
+
+    /** The {@code short} of a basket that lacks units, or null where the counts are not known. */
+    default @Nullable String shortLines(List<Contents.Line> lines) {
+        return null;
+    }
 }

@@ -57,7 +57,10 @@ class CheckProviderTest {
                                     .PUT(HttpRequest.BodyPublishers.ofString("{\"guard\":" + guard + "}"))
                                     .build(),
                             HttpResponse.BodyHandlers.discarding());
-            Outcome outcome = check(provider.toString(), "--url=" + url, WITH_KEY);
+            Outcome outcome = check(provider.toString(), "--url=" + url, WITH_KEY, "--challenged-token=tok_challenge");
+            assertThat(outcome.text.contains("ok      " + Rule.CHALLENGES.text))
+                    .as(outcome.text)
+                    .isEqualTo(guard && provider == Provider.PAYMENT);
             assertThat(outcome.exitCode).as(outcome.text).isEqualTo(guard ? 0 : 1);
             assertThat(outcome.text.contains("FAILED  " + Rule.DUPLICATES.text))
                     .as(outcome.text)

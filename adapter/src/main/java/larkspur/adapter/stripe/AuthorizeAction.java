@@ -8,6 +8,7 @@ import com.stripe.param.PaymentIntentConfirmParams;
 import com.stripe.param.PaymentIntentCreateParams;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,12 +26,15 @@ import larkspur.adapter.Verdict;
 
 /** Creates an unconfirmed intent, which holds nothing, and confirms it once its id has been committed. */
 record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, LostHolds lost) implements Action {
-    private static final Pattern TOKEN = Pattern.compile("(cus_\\w+)/((?:pm|card)_\\w+)");
+    private static final Pattern TOKEN = Pattern.compile("(?:(cus_\\w+)/)?((?:pm|card)_\\w+)");
 
     /** The fields of its plans, besides the intent. Those of releases before 0.6.0 lack them. */
     private static final String ORDER = "order";
 
     private static final String CREATED = "created";
+
+    /** Only the plan of a shopper who is there has it. It is "" if the order names no address to return to. */
+    private static final String RETURN_URL = "return_url";
 
     /** Only releases before 0.4.0 authorize a total of zero. */
     private static final Duration LIFE_OF_AN_EMPTY_HOLD = Duration.ofDays(365);
@@ -41,7 +45,8 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
             return Holds.authorized(Instant.now().plus(LIFE_OF_AN_EMPTY_HOLD));
         }
         Matcher token = TOKEN.matcher(call.text("payment_token"));
-        if (!token.matches()) {
+        // A guest's card or wallet is saved nowhere, so it can pay only while its shopper is there.
+        if (!token.matches() || (token.group(1) == null && !call.isInteractive())) {
             return declined("invalid_payment_token");
         }
         OptionalLong amount = Amounts.of(call);
@@ -58,15 +63,23 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
                 .putMetadata(Metadata.ORDER, call.order())
                 .putMetadata(Metadata.KEY, call.key())
                 .putMetadata(Metadata.CUSTOMER, call.text("customer"));
-        call.body()
-                .path("client_key_digest")
-                .stringValueOpt()
+        call.optionalText("client_key_digest")
                 .ifPresent(digest -> request.putMetadata(Metadata.CLIENT_KEY_DIGEST, digest));
+        call.optionalText("reference").ifPresent(reference -> request.putMetadata(Metadata.REFERENCE, reference));
+        call.body()
+                .at("/metadata/transfer_group")
+                .stringValueOpt()
+                .filter(group -> !group.isEmpty())
+                .ifPresent(request::setTransferGroup);
         try {
             PaymentIntent intent = intents.service().create(request.build());
             intents.account().noteIntentMade();
-            return new Plan(Map.of(
+            Map<String, String> plan = new HashMap<>(Map.of(
                     Intents.INTENT, intent.getId(), ORDER, call.order(), CREATED, Long.toString(createdAt(intent))));
+            if (call.isInteractive()) {
+                plan.put(RETURN_URL, call.optionalText(RETURN_URL).orElse(""));
+            }
+            return new Plan(plan);
         } catch (StripeException e) {
             return declined(refusals.declineCode(e, token.group(1), token.group(2)));
         }
@@ -102,7 +115,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
         String id = plan.get(Intents.INTENT);
         PaymentIntent intent;
         try {
-            intent = confirm(id);
+            intent = confirm(plan);
         } catch (StripeException e) {
             if (Failures.causeOf(e) == Failures.Cause.RATE_LIMIT) {
                 throw Failures.of(e);
@@ -163,7 +176,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
             return intent;
         }
         try {
-            return confirm(intent.getId());
+            return confirm(plan);
         } catch (StripeException e) {
             return Failures.statusOf(e) >= 500 || Failures.statusOf(e) == 424 ? intent : intents.readAfter(e, plan);
         }
@@ -185,15 +198,19 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
     }
 
     /** The confirmation names no card. A decline takes the card off the intent, so a copy of the confirmation can't succeed after one. */
-    private PaymentIntent confirm(String intent) throws StripeException {
-        return intents.service()
-                .confirm(
-                        intent,
-                        PaymentIntentConfirmParams.builder()
-                                .setOffSession(true)
-                                .setErrorOnRequiresAction(true)
-                                .addExpand("latest_charge")
-                                .build());
+    private PaymentIntent confirm(Plan plan) throws StripeException {
+        PaymentIntentConfirmParams.Builder request =
+                PaymentIntentConfirmParams.builder().addExpand("latest_charge");
+        if (!isInteractive(plan)) {
+            request.setOffSession(true).setErrorOnRequiresAction(true);
+        } else if (!plan.get(RETURN_URL).isEmpty()) {
+            request.setReturnUrl(plan.get(RETURN_URL));
+        }
+        return intents.service().confirm(plan.get(Intents.INTENT), request.build());
+    }
+
+    private static boolean isInteractive(Plan plan) {
+        return plan.fields().containsKey(RETURN_URL);
     }
 
     /** Empty if the intent is unconfirmed or cancelled. One that could only become a hold of no use to the order is cancelled and declined. */
@@ -201,6 +218,9 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
         Optional<Verdict> verdict = verdictOf(intent);
         if (verdict.isPresent()) {
             return verdict;
+        }
+        if (isInteractive(plan) && Status.of(intent).awaitsShopperOrBank()) {
+            return Optional.of(actionRequired(intent));
         }
         return switch (Status.of(intent)) {
             case REQUIRES_ACTION -> Optional.of(cancelAndDecline(plan, "authentication_required"));
@@ -215,7 +235,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
         return Holds.stands(intent) ? Holds.authorized(intent) : declined(intent.getId(), code);
     }
 
-    private static Optional<Verdict> verdictOf(PaymentIntent intent) {
+    static Optional<Verdict> verdictOf(PaymentIntent intent) {
         if (Holds.stands(intent)) {
             return Holds.isShort(intent) ? Optional.empty() : Optional.of(Holds.authorized(intent));
         }
@@ -238,11 +258,15 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
         return requireNonNullElse(intent.getCreated(), 0L);
     }
 
-    private static Verdict declined(String intent, String code) {
+    static Verdict actionRequired(PaymentIntent intent) {
+        return Verdict.of("action_required").with("payment_reference", intent.getId());
+    }
+
+    static Verdict declined(String intent, String code) {
         return declined(code).with("payment_reference", intent);
     }
 
-    private static Verdict declined(String code) {
+    static Verdict declined(String code) {
         return Verdict.of("declined").with("decline_code", code);
     }
 }

@@ -20,10 +20,11 @@ record Intents(PaymentIntentService service, Account account) {
 
     static final String AMOUNT = "amount";
 
-    /** The authorization that a capture or a void names, if it succeeded. */
+    /** The authorization that a capture, a void or a resume names, if it succeeded or waited for its shopper. */
     static Optional<Attempt> holdOf(Call call, List<Attempt> earlier) {
         return earlier.stream()
-                .filter(attempt -> attempt.key().equals(call.text("of")) && attempt.ended("authorized"))
+                .filter(attempt -> attempt.key().equals(call.text("of"))
+                        && (attempt.ended("authorized") || attempt.ended("action_required")))
                 .findFirst();
     }
 

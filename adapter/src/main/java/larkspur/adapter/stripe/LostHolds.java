@@ -35,11 +35,11 @@ record LostHolds(Intents intents, IntentCopy copy, Plans plans) {
         return own;
     }
 
-    /** An intent that holds nothing yet is cancelled, since its confirmation may still be on its way. */
+    /** An intent that holds nothing yet is cancelled, since its confirmation may still be on its way, or come from its shopper. */
     private Optional<Attempt> settle(IntentCopy.Row row) throws ProviderFailure {
         Plan plan = new Plan(Map.of(Intents.INTENT, row.intent()));
         PaymentIntent intent = intents.read(plan);
-        if (!Holds.stands(intent) && !Status.of(intent).hasEnded()) {
+        if (!Holds.stands(intent) && Status.of(intent) != Status.CANCELED) {
             intent = intents.cancel(plan);
         }
         if (!Holds.stands(intent)) {

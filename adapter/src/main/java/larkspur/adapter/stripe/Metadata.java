@@ -11,6 +11,7 @@ final class Metadata {
     static final String KEY = "larkspur_key";
     static final String CUSTOMER = "larkspur_customer";
     static final String CLIENT_KEY_DIGEST = "larkspur_client_key_digest";
+    static final String REFERENCE = "larkspur_reference";
     static final String REFUND = "larkspur_refund";
 
     /** What a call may have given, and PostgreSQL can store. */

@@ -60,7 +60,7 @@ record RefundAction(
     /** With these, Stripe turns a request away before it does anything. A gateway can give even a 503 for one that it has passed on. */
     private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 404, 409, 429);
 
-    private static final Verdict REFUNDED = Verdict.of("refunded");
+    private static final String REFUNDED = "refunded";
     private static final Verdict NOT_REFUNDED = Verdict.of("not_refunded");
 
     @Override
@@ -195,7 +195,8 @@ record RefundAction(
     @Override
     public Optional<Verdict> review(Plan plan, Verdict verdict) {
         try {
-            Optional<Refund> now = verdict.equals(REFUNDED) ? list(plan).refund() : Optional.empty();
+            Optional<Refund> now =
+                    verdict.result().equals(REFUNDED) ? list(plan).refund() : Optional.empty();
             return now.isPresent()
                     ? Optional.of(verdictOf(plan, now.get())).filter(NOT_REFUNDED::equals)
                     : Optional.empty();
@@ -246,7 +247,7 @@ record RefundAction(
                     plan, refund.getId() + " is for " + refund.getAmount() + ", and not " + plan.get(Intents.AMOUNT));
         }
         if ("succeeded".equals(refund.getStatus())) {
-            return REFUNDED;
+            return Verdict.of(REFUNDED).with("payment_reference", refund.getId());
         }
         String state = refund.getId() + " has the status " + refund.getStatus();
         throw isPending(refund) ? new ProviderFailure(ProviderFailure.Kind.PENDING, state) : undecided(plan, state);

@@ -28,4 +28,8 @@ enum Status {
     boolean hasEnded() {
         return this == REQUIRES_PAYMENT_METHOD || this == CANCELED;
     }
+
+    boolean awaitsShopperOrBank() {
+        return this == REQUIRES_ACTION || this == PROCESSING;
+    }
 }

@@ -62,6 +62,7 @@ public final class StripeBackend implements Backend {
         return Map.of(
                 Operation.AUTHORIZE, new AuthorizeAction(intents, copy, refusals, lost),
                 Operation.CAPTURE, new CaptureAction(intents, lost),
+                Operation.RESUME, new ResumeAction(intents, lost),
                 Operation.VOID, new VoidAction(intents, lost),
                 Operation.REFUND, new RefundAction(refunds, intents, lost, new Claims(database), this::optionsWith));
     }
