@@ -2,9 +2,9 @@ package larkspur.intake;
 
 import com.google.protobuf.ByteString;
 import larkspur.intake.backlog.PendingAges;
+import larkspur.intake.changes.UnpaidRefunds;
 import larkspur.intake.feed.FeedOutbox;
-import larkspur.intake.orders.DeadLetters;
-import larkspur.intake.orders.UnpaidRefunds;
+import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.DeadLetterFilter;

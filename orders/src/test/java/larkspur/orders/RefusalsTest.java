@@ -4,7 +4,7 @@ import static larkspur.orders.RulesBench.withFencingToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import larkspur.intake.orders.RefusedKeys;
+import larkspur.intake.keys.RefusedKeys;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;

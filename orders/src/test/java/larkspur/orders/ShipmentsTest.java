@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.intake.orders.Storefront;
+import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;

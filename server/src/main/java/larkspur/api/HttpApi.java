@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import larkspur.intake.orders.PageRoom;
+import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;

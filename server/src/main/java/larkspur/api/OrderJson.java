@@ -14,7 +14,7 @@ import larkspur.events.JsonBuffer;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
-import larkspur.intake.orders.Refunds;
+import larkspur.intake.changes.Refunds;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;

@@ -7,7 +7,7 @@ import java.util.Base64;
 import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.orders.OrderSearches;
+import larkspur.intake.storefront.OrderSearches;
 import larkspur.intake.v1.ListUnpaidRefunds;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.UnpaidRefund;

@@ -3,7 +3,7 @@ package larkspur.api;
 import com.google.protobuf.ByteString;
 import java.util.Base64;
 import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.orders.OrderSearches;
+import larkspur.intake.storefront.OrderSearches;
 import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
 

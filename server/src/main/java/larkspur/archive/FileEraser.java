@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Move;
 import larkspur.events.OrderRef;
-import larkspur.intake.orders.PersonalData;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.v1.Erasure;
 
 /**

@@ -16,7 +16,7 @@ import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
 import larkspur.archive.v1.Run;
-import larkspur.intake.orders.PageRoom;
+import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.OrderSearch;

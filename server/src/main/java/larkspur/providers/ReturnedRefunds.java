@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import larkspur.engine.fence.Witness.Reversals;
 import larkspur.events.JsonScanner;
 import larkspur.events.v1.Refund;
-import larkspur.intake.orders.Withholding;
+import larkspur.intake.recovery.Withholding;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.ReturnedRefund;

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Place;
 import larkspur.events.OrderRef;
-import larkspur.intake.orders.PersonalData;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.v1.Erasure;
 import larkspur.spi.Bytes;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,7 +3,6 @@ package larkspur.intake.archive;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;

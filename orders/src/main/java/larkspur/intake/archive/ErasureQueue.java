@@ -3,7 +3,7 @@ package larkspur.intake.archive;
 import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
 import larkspur.intake.feed.UnsentMetadata;
-import larkspur.intake.orders.LostOrders;
+import larkspur.intake.recovery.LostOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Erasure;

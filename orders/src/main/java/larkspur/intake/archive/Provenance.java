@@ -2,7 +2,6 @@ package larkspur.intake.archive;
 
 import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
-import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.BatchPage;
 import larkspur.intake.v1.Catalog;

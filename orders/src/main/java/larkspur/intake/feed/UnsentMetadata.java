@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.intake.archive.ErasureQueue;
-import larkspur.intake.orders.PersonalData;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;

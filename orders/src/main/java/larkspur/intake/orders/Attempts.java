@@ -21,7 +21,7 @@ import larkspur.spi.v1.OutageClock;
  * clock from its last change, and has been failing for as long as that clock has run since. So millions of orders wait
  * without a write, and since the clock is committed and only runs forward, so does what readers see.
  */
-final class Attempts {
+public final class Attempts {
     /** A running outage clock is never this late. One that is has stood still, as while all nodes were down. */
     private static final long TICK_SLACK_MILLIS = 2000;
 
@@ -36,7 +36,7 @@ final class Attempts {
 
     private Attempts() {}
 
-    static void tick(Transaction tx, OutageTicked tick) {
+    public static void tick(Transaction tx, OutageTicked tick) {
         OutageClock now = tick.clock();
         OutageClock known = clock(tx, tick.step());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
@@ -123,13 +123,13 @@ final class Attempts {
     }
 
     /** The order has entered a step or a replay, and is at its first attempt. */
-    static void restart(Transaction tx, OrderState order) {
+    public static void restart(Transaction tx, OrderState order) {
         order.retries = Retries.NONE;
         carryOn(tx, order);
     }
 
     /** The order now waits for another provider, as when a renewal begins or ends. Its attempt can't go back within a step. */
-    static void carryOn(Transaction tx, OrderState order) {
+    public static void carryOn(Transaction tx, OrderState order) {
         order.reason = Reason.NO_REASON;
         long failing = order.retries.failingMillis();
         order.retries =
@@ -138,7 +138,7 @@ final class Attempts {
     }
 
     /** The step's provider has answered, so the order no longer waits for that one. An outage there still counts for all. */
-    static void stopBlaming(StoredOrder order, Step step) {
+    public static void stopBlaming(StoredOrder order, Step step) {
         Transaction tx = order.tx();
         OrderState state = order.state();
         if (state.isMoving()
@@ -150,7 +150,7 @@ final class Attempts {
     }
 
     /** The order's own call has failed. */
-    static void delay(Transaction tx, OrderState order, StepDelayed delay) {
+    public static void delay(Transaction tx, OrderState order, StepDelayed delay) {
         OutageClock clock = clock(tx, delay.step());
         boolean heardLately = clock.getHeardAt() != 0 && tx.elapsedMillis() - clock.getHeardAt() <= NEWS_SLACK_MILLIS;
         if (!heardLately) {
@@ -194,7 +194,7 @@ final class Attempts {
         return tx.elapsedMillis() - Math.max(order.retries.failingSince(), resumed);
     }
 
-    static void noteBudget(Transaction tx, Duration retryBudget) {
+    public static void noteBudget(Transaction tx, Duration retryBudget) {
         if (budgetMillis(tx) != retryBudget.toMillis()) {
             Tables.TOTALS.set(
                     tx,

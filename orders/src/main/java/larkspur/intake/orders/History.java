@@ -8,11 +8,12 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import larkspur.events.v1.Step;
+import larkspur.intake.saga.Rejections;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 
 /** Keeps an order's {@link HistoryEntries} few, and in the order in which things happened. */
-final class History {
-    static final long[] EMPTY = {};
+public final class History {
+    public static final long[] EMPTY = {};
 
     /** What each round of getting stuck and being replayed adds. */
     private static final Set<Outcome> REPEATING =
@@ -24,7 +25,7 @@ final class History {
     private History() {}
 
     /** A later step's news may have come first. This outcome goes before it, and no later than its time. */
-    static void stepEnded(OrderState order, Step step, Outcome outcome, long at) {
+    public static void stepEnded(OrderState order, Step step, Outcome outcome, long at) {
         long[] history = order.history;
         int index = 0;
         while (index < history.length && stepOf(history[index]) <= step.getNumber()) {
@@ -49,11 +50,11 @@ final class History {
         }
     }
 
-    static boolean endsWith(OrderState order, Outcome outcome) {
+    public static boolean endsWith(OrderState order, Outcome outcome) {
         return order.history.length > 0 && outcomeOf(order.history[order.history.length - 1]) == outcome;
     }
 
-    static boolean has(OrderState order, Outcome outcome) {
+    public static boolean has(OrderState order, Outcome outcome) {
         for (long entry : order.history) {
             if (outcomeOf(entry) == outcome) {
                 return true;
@@ -62,12 +63,12 @@ final class History {
         return false;
     }
 
-    static boolean has(OrderState order, Step step, Outcome outcome) {
+    public static boolean has(OrderState order, Step step, Outcome outcome) {
         return Arrays.stream(order.history)
                 .anyMatch(entry -> stepOf(entry) == step.getNumber() && outcomeOf(entry) == outcome);
     }
 
-    static void add(OrderState order, Step step, Outcome outcome, long at) {
+    public static void add(OrderState order, Step step, Outcome outcome, long at) {
         long[] history =
                 with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));
         order.history = history;

@@ -7,6 +7,8 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.changes.Refunds;
+import larkspur.intake.saga.Rejections;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;

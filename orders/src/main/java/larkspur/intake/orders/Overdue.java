@@ -11,14 +11,14 @@ import larkspur.spi.Transaction;
  * What an order must say because time has passed and no news has come. It is written when somebody first looks, so it costs
  * other orders nothing, and no later reader sees it undone, whatever that node's clock says.
  */
-final class Overdue {
+public final class Overdue {
     /** A step that is this quiet may have no majority, and then can't report why it is held up. So no provider is blamed. */
     private static final long LONGEST_SILENCE_MILLIS = 10_000;
 
     private Overdue() {}
 
     /** The next moment at which {@link #note} may change the order. Nothing is written then, so nothing else would wake a reader. */
-    static OptionalLong millisUntilNext(StoredOrder order) {
+    public static OptionalLong millisUntilNext(StoredOrder order) {
         OrderState state = order.state();
         long now = order.tx().wallMillis();
         long quiet = Attempts.quietMillis(order.tx(), state);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.recovery.LostOrders;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;

@@ -11,4 +11,4 @@ import larkspur.intake.v1.OrderRow.Letter;
  * @param steps the warehouse's parked work, which is taken up once the new hold stands
  * @param events intake's own parked envelopes, likewise
  */
-record Renewal(List<Letter> steps, List<ByteString> events) {}
+public record Renewal(List<Letter> steps, List<ByteString> events) {}

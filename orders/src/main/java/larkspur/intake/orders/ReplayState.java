@@ -9,34 +9,34 @@ import org.jspecify.annotations.Nullable;
  * @param mayRenew a replay is under way, and has neither made nor renewed a hold yet
  * @param renewal null unless the hold is being renewed
  */
-record ReplayState(
+public record ReplayState(
         int count,
         int resumedIn,
         boolean mayRenew,
         @Nullable Renewal renewal) {
     static final ReplayState NONE = new ReplayState(0, 0, false, null);
 
-    ReplayState next() {
+    public ReplayState next() {
         return atLeast(count + 1);
     }
 
-    ReplayState atLeast(int replays) {
+    public ReplayState atLeast(int replays) {
         return new ReplayState(Math.max(count, replays), resumedIn, mayRenew, renewal);
     }
 
-    ReplayState resumed() {
+    public ReplayState resumed() {
         return new ReplayState(count, count, mayRenew, renewal);
     }
 
-    ReplayState withMayRenew(boolean may) {
+    public ReplayState withMayRenew(boolean may) {
         return may == mayRenew ? this : new ReplayState(count, resumedIn, may, renewal);
     }
 
-    ReplayState renewing(Renewal begun) {
+    public ReplayState renewing(Renewal begun) {
         return new ReplayState(count, resumedIn, false, begun);
     }
 
-    ReplayState withoutRenewal() {
+    public ReplayState withoutRenewal() {
         return renewal == null ? this : new ReplayState(count, resumedIn, mayRenew, null);
     }
 }

@@ -8,14 +8,14 @@ package larkspur.intake.orders;
  * @param nextAttemptAt the time of day, or 0 if none is known
  * @param countsOnPayment the order's reading is of payment's outage clock, whatever its step
  */
-record Retries(long failingMillis, long failingSince, long nextAttemptAt, boolean countsOnPayment) {
+public record Retries(long failingMillis, long failingSince, long nextAttemptAt, boolean countsOnPayment) {
     static final Retries NONE = new Retries(0, 0, 0, false);
 
     Retries counted(long millis, long nextAttempt) {
         return new Retries(millis, failingSince, nextAttempt, countsOnPayment);
     }
 
-    Retries withoutNextAttempt() {
+    public Retries withoutNextAttempt() {
         return counted(failingMillis, 0);
     }
 }

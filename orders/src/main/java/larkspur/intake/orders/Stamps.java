@@ -5,22 +5,22 @@ import static larkspur.events.OrderRef.FINE_BITS;
 import java.util.random.RandomGenerator;
 
 /** Orders' stamps: the time of acceptance above some random bits. They rise in a shard whatever its leaders' clocks do. */
-final class Stamps {
+public final class Stamps {
     /** The random step keeps two clusters that share a provider from making the same ids. */
     private static final int LONGEST_STEP = 1 << 12;
 
     private Stamps() {}
 
-    static long next(long last, long wallMillis, RandomGenerator random) {
+    public static long next(long last, long wallMillis, RandomGenerator random) {
         return Math.max(last + 1, wallMillis << FINE_BITS) + random.nextInt(LONGEST_STEP);
     }
 
     /** No stamp of this time or a later one is lower. */
-    static long firstAt(long millis) {
+    public static long firstAt(long millis) {
         return Math.clamp(millis, 0, Long.MAX_VALUE >>> FINE_BITS) << FINE_BITS;
     }
 
-    static long millis(long stamp) {
+    public static long millis(long stamp) {
         return stamp >>> FINE_BITS;
     }
 }

@@ -11,27 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param wish a decision that waits for a provider's note
  * @param dismissed an operator has given up what was still owed on it
  */
-record Trouble(
+public record Trouble(
         List<Letter> letters, boolean parkedClean, @Nullable Wish wish, boolean dismissed) {
     static final Trouble NONE = new Trouble(List.of(), false, null, false);
 
-    Trouble withLetters(List<Letter> filed) {
+    public Trouble withLetters(List<Letter> filed) {
         return new Trouble(filed, parkedClean, wish, dismissed);
     }
 
-    Trouble withParkedClean(boolean clean) {
+    public Trouble withParkedClean(boolean clean) {
         return clean == parkedClean ? this : new Trouble(letters, clean, wish, dismissed);
     }
 
-    Trouble withWish(Wish made) {
+    public Trouble withWish(Wish made) {
         return new Trouble(letters, parkedClean, made, dismissed);
     }
 
-    Trouble withoutWish() {
+    public Trouble withoutWish() {
         return new Trouble(letters, parkedClean, null, dismissed);
     }
 
-    Trouble withDismissed(boolean givenUp) {
+    public Trouble withDismissed(boolean givenUp) {
         return new Trouble(letters, parkedClean, wish, givenUp);
     }
 }

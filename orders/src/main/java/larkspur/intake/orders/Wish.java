@@ -4,6 +4,7 @@ import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.changes.Wishes;
 import larkspur.intake.v1.OrderRow;
 import larkspur.spi.UnreadableException;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param steps of a dismissal: those whose dead letters the operator has seen
  * @param reason of a cancellation that nobody asked for
  */
-record Wish(Decision decision, List<Step> steps, Reason reason) {
-    Wish(Decision decision, List<Step> steps) {
+public record Wish(Decision decision, List<Step> steps, Reason reason) {
+    public Wish(Decision decision, List<Step> steps) {
         this(decision, steps, Reason.NO_REASON);
     }
 

@@ -1,4 +1,4 @@
-/** An order's state and all that changes it: a storefront's requests, the steps' news, replays and look-ups. */
+/** An order's state, its stored formats, and what readers and the feed see of it. */
 @NullMarked
 package larkspur.intake.orders;
 

@@ -16,6 +16,7 @@ import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import larkspur.intake.orders.ClientKeys;
+import larkspur.intake.keys.ClientKeys;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;

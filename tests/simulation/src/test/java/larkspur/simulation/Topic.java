@@ -19,7 +19,7 @@ import larkspur.events.PackedBasket;
 import larkspur.feed.Destination;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
-import larkspur.intake.orders.PersonalData;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenShipment;

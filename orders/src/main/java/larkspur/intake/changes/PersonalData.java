@@ -1,0 +1,67 @@
+package larkspur.intake.changes;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.Withholding;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Refusal;
+import larkspur.spi.Bytes;
+
+/** The parts of an order that an erasure removes: the address, the metadata of the order and of each line, and the payment token's digest. */
+public final class PersonalData {
+    private PersonalData() {}
+
+    /** A capture that has failed may be replayed with the order's token, until it is dismissed. */
+    public static Optional<Refusal> whyStillNeeded(StoredOrder order) {
+        if (Withholding.holdsUp(order.tx(), order.ref())) {
+            return Optional.of(Refusal.NOT_RECONCILED);
+        }
+        OrderState state = order.state();
+        boolean unpaid = state.charge == Charge.FAILED && !state.trouble.dismissed();
+        return state.isFinished() && !unpaid ? Optional.empty() : Optional.of(Refusal.NOT_ERASABLE);
+    }
+
+    public static void erase(StoredOrder order) {
+        if (!order.state().erased) {
+            remove(order);
+            ErasureNotes.ask(order);
+        }
+    }
+
+    static void remove(StoredOrder order) {
+        if (!order.state().erased) {
+            order.changeVisibly(state -> state.erased = true);
+            ClientKeys.forgetContent(order.tx(), order.ref(), order.state().keyDigest);
+        }
+    }
+
+    public static boolean isErased(ByteString row) {
+        return Bytes.decode(OrderRow.parser(), row).getErased();
+    }
+
+    /** An archived row as {@link #erase} would leave it. A restored shard may read this one, so its version rises too. */
+    public static ByteString removedFromRow(ByteString encoded) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), encoded);
+        return row.getErased()
+                ? encoded
+                : row.toBuilder()
+                        .setBasket(removedFrom(row.getBasket()))
+                        .setErased(true)
+                        .setVersion(row.getVersion() + 1)
+                        .build()
+                        .toByteString();
+    }
+
+    public static ByteString removedFrom(ByteString basket) {
+        Basket.Builder rest =
+                Bytes.decode(Basket.parser(), basket).toBuilder().clearShipTo().clearMetadata();
+        rest.getLinesBuilderList().forEach(Line.Builder::clearMetadata);
+        return rest.build().toByteString();
+    }
+}

@@ -1,0 +1,131 @@
+package larkspur.intake.changes;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.v1.Refund;
+import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.ListUnpaidRefunds;
+import larkspur.intake.v1.RefundFailures;
+import larkspur.intake.v1.UnpaidRefund;
+import larkspur.intake.v1.UnpaidRefundPage;
+import larkspur.platform.Feature;
+import larkspur.spi.Table;
+import larkspur.spi.Transaction;
+
+/** Lists the refunds that wait and those that have failed, so that an operator can find a customer who has not been paid. */
+public final class UnpaidRefunds {
+    private static final Duration FAILURE_LISTED_FOR = Duration.ofDays(30);
+
+    /** Larkspur can't know when the customer has been paid by other means, so the health report names a failure only for this long. */
+    private static final Duration FAILURE_REPORTED_FOR = Duration.ofHours(1);
+
+    /** Each failure looks at so many rows for ones that are too old, so the table is bounded without any upkeep. */
+    private static final int SWEPT_BY_A_FAILURE = 4;
+
+    /** Of rows that a page passes over. */
+    private static final int MOST_ROWS = 2048;
+
+    private UnpaidRefunds() {}
+
+    /** Hears of every change to an order's refunds. */
+    public static void follow(StoredOrder order, List<Refund> before, List<Refund> after) {
+        Transaction tx = order.tx();
+        if (!Feature.REFUND_LISTS.isOnAt(tx.clusterVersion())) {
+            return;
+        }
+        for (Refund earlier : before) {
+            if (Refunds.isOpen(earlier)
+                    && Refunds.find(after, earlier.getId())
+                            .filter(Refunds::isOpen)
+                            .isEmpty()) {
+                Tables.WAITING_REFUNDS.delete(tx, keyOf(order, earlier));
+            }
+        }
+        for (Refund refund : after) {
+            Optional<Refund> earlier = Refunds.find(before, refund.getId());
+            if (Refunds.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
+                add(Tables.WAITING_REFUNDS, order, refund);
+            } else if (hasFailed(refund)
+                    && earlier.filter(UnpaidRefunds::hasFailed).isEmpty()) {
+                add(Tables.FAILED_REFUNDS, order, refund);
+                countFailure(tx);
+            }
+        }
+    }
+
+    public static UnpaidRefundPage.Builder page(Transaction tx, ListUnpaidRefunds request) {
+        UnpaidRefundPage.Builder page = UnpaidRefundPage.newBuilder()
+                .setNext(OrderKeys.startOf(tx.range().end()));
+        int[] rows = {0};
+        (request.getFailed() ? Tables.FAILED_REFUNDS : Tables.WAITING_REFUNDS)
+                .scan(tx, ByteString.EMPTY, request.getFrom(), (key, refund) -> {
+                    if (page.getRefundsCount() == request.getLimit() || ++rows[0] > MOST_ROWS) {
+                        page.setNext(key);
+                        return false;
+                    }
+                    if (!request.getFailed() || !isTooOld(tx, refund)) {
+                        page.addRefunds(refund);
+                    }
+                    return true;
+                });
+        return page;
+    }
+
+    public static long recentFailures(Transaction tx) {
+        return recentIn(tx, Tables.REFUND_FAILURES.getOrEmpty(tx, ByteString.EMPTY));
+    }
+
+    private static long recentIn(Transaction tx, RefundFailures failures) {
+        return tx.elapsedMillis() - failures.getLastMillis() < FAILURE_REPORTED_FOR.toMillis()
+                ? failures.getInARow()
+                : 0;
+    }
+
+    private static void add(Table<UnpaidRefund> table, StoredOrder order, Refund refund) {
+        table.put(
+                order.tx(),
+                keyOf(order, refund),
+                UnpaidRefund.newBuilder()
+                        .setOrder(order.subject().key())
+                        .setId(refund.getId())
+                        .setAmount(refund.getAmount())
+                        .setCurrency(order.currency())
+                        .setSince(order.tx().wallMillis())
+                        .build());
+    }
+
+    private static void countFailure(Transaction tx) {
+        RefundFailures before = Tables.REFUND_FAILURES.getOrEmpty(tx, ByteString.EMPTY);
+        RefundFailures.Builder after =
+                RefundFailures.newBuilder().setInARow(recentIn(tx, before) + 1).setLastMillis(tx.elapsedMillis());
+        List<ByteString> old = new ArrayList<>();
+        int[] rows = {0};
+        Tables.FAILED_REFUNDS.scan(tx, ByteString.EMPTY, before.getSweptTo(), (key, refund) -> {
+            if (++rows[0] > SWEPT_BY_A_FAILURE) {
+                after.setSweptTo(key);
+            } else if (isTooOld(tx, refund)) {
+                old.add(key);
+            }
+            return rows[0] <= SWEPT_BY_A_FAILURE;
+        });
+        old.forEach(key -> Tables.FAILED_REFUNDS.delete(tx, key));
+        Tables.REFUND_FAILURES.put(tx, ByteString.EMPTY, after.build());
+    }
+
+    private static boolean isTooOld(Transaction tx, UnpaidRefund refund) {
+        return tx.wallMillis() - refund.getSince() > FAILURE_LISTED_FOR.toMillis();
+    }
+
+    private static boolean hasFailed(Refund refund) {
+        return refund.getStatus() == Refund.Status.FAILED;
+    }
+
+    private static ByteString keyOf(StoredOrder order, Refund refund) {
+        return order.subject().key().concat(refund.getIdBytes());
+    }
+}

@@ -1,0 +1,169 @@
+package larkspur.intake.changes;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import larkspur.events.Decision;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.History;
+import larkspur.intake.orders.HistoryEntries;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Wish;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+
+/**
+ * Carries a decision out in two steps, so that no restore can forget one that anybody was told of. It is first committed as a wish,
+ * which readers see as a pending change. The steps then have their providers take a note of it, and the first answer makes it take effect.
+ *
+ * <p>A note may be on its way, so a wish is never withdrawn. While it waits the order is not replayed, and one that is to be cancelled
+ * can't end in any other way.
+ */
+public final class Wishes {
+    private Wishes() {}
+
+    public static void make(StoredOrder order, Decision decision) {
+        List<Step> steps = decision == Decision.DISMISSED
+                ? order.state().trouble.letters().stream()
+                        .filter(DeadLetters::isDismissible)
+                        .map(Letter::getStep)
+                        .toList()
+                : List.of();
+        make(order, new Wish(decision, steps));
+    }
+
+    public static void make(StoredOrder order, Wish wish) {
+        order.changeVisibly(state -> {
+            state.trouble = state.trouble.withWish(wish);
+            state.replays = state.replays.withMayRenew(false);
+        });
+        ask(order);
+    }
+
+    /** Whether a request that has no wish left did what it asked. Recovery drops a wish that the providers' records overrule. */
+    public static boolean tookEffect(Verb verb, Order order) {
+        return switch (verb) {
+            case CANCEL -> order.getStatus() == Status.CANCELLED;
+            case DISMISS ->
+                order.getHistoryList().stream().anyMatch(entry -> HistoryEntries.outcomeOf(entry) == Outcome.DISMISSED);
+            case REPLAY, STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED -> true;
+        };
+    }
+
+    /** The answer to such a request. */
+    public static Reply.Builder outcome(Verb verb, Order order) {
+        return tookEffect(verb, order)
+                ? Reply.newBuilder().setOrder(order)
+                : Storefront.refuse(verb == Verb.CANCEL ? Refusal.NOT_CANCELLABLE : Refusal.NOT_DISMISSIBLE);
+    }
+
+    /** Asks for the notes of the order's wish. */
+    public static void ask(StoredOrder order) {
+        OrderState state = order.state();
+        order.publish(new NoteWanted(
+                wishOf(order).decision(),
+                state.version,
+                order.acceptance(),
+                mayBeBooked(state),
+                state.total,
+                PackedBasket.currency(order.subject().body()),
+                state.free,
+                wishOf(order).steps(),
+                wishOf(order).reason()));
+    }
+
+    /** The other provider's answer comes to an order that has no wish any more. */
+    public static void noted(StoredOrder order, Decision decision) {
+        if (decision == Decision.ERASED) {
+            ErasureNotes.noted(order.tx(), order.ref());
+        } else if (order.state().wishes(decision)) {
+            carryOut(order);
+        }
+    }
+
+    /** The request is asked again when the order changes, for as long as it may wait. */
+    static Reply.Builder awaitNote(StoredOrder order) {
+        order.awaitChange();
+        return Storefront.refuse(Refusal.NOT_NOTED);
+    }
+
+    public static void carryOut(StoredOrder order) {
+        Wish wish = wishOf(order);
+        switch (wish.decision()) {
+            case CANCELLED -> cancel(order, wish.reason());
+            case DISMISSED -> dismiss(order, wish.steps());
+            case REFUND, SHIPMENT, ERASED ->
+                throw new IllegalStateException("refunds, shipments and erasures keep their own wishes");
+        }
+    }
+
+    /** News that intake has parked may be any distance ahead of the order's own step. So may news that is on its way, and shipping allows for that itself. */
+    private static boolean mayBeBooked(OrderState order) {
+        return order.step.getNumber() >= Step.SHIPPING_VALUE
+                || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+    }
+
+    private static void cancel(StoredOrder order, Reason reason) {
+        boolean moving = order.state().isMoving();
+        order.change(state -> {
+            state.trouble = state.trouble.withoutWish();
+            DeadLetters.removeAll(order, state);
+            History.add(state, state.step, Outcome.CANCELLED, order.age());
+            state.status = Status.CANCELLED;
+            state.reason = reason;
+        });
+        undoEveryStep(order, moving);
+    }
+
+    /** For an order that has ended. See {@link OrderCancelled}. */
+    public static void undoEveryStep(StoredOrder order, boolean moving) {
+        order.tx().takeParked(order.subject().key());
+        order.publish(new OrderCancelled(moving));
+    }
+
+    private static void dismiss(StoredOrder order, List<Step> steps) {
+        order.change(state -> {
+            state.trouble = state.trouble.withoutWish();
+            DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
+            showDismissed(order, state, steps);
+        });
+        for (Step step : steps) {
+            // To shipping a dismissal means that the booking is gone, and it would have a confirmed order's stock
+            // released.
+            boolean ofDispatch = step == Step.SHIPPING && order.status() == Status.CONFIRMED;
+            order.publish(new Replayed(
+                    step, ofDispatch ? Replayed.Scope.FOLLOW_UPS : Replayed.Scope.DISMISS, OptionalLong.empty()));
+        }
+    }
+
+    public static void showDismissed(StoredOrder order, OrderState state, List<Step> steps) {
+        steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
+        state.awaitsDispatch &= !steps.contains(Step.SHIPPING);
+        // After any other step's dismissal the void is still to come.
+        if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
+            state.trouble = state.trouble.withDismissed(true);
+            // Recovery parks a capture without failing it.
+            state.charge = state.charge == Charge.CHARGING ? Charge.FAILED : state.charge;
+            state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
+        }
+    }
+
+    private static Wish wishOf(StoredOrder order) {
+        return Objects.requireNonNull(order.state().trouble.wish(), "the order has no wish");
+    }
+}

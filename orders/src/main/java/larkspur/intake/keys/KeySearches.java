@@ -1,0 +1,79 @@
+package larkspur.intake.keys;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.OrderRef;
+import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.storefront.PageRoom;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.KeySearch;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
+
+/**
+ * Decides whether a {@linkplain DatedKeys dated key} that may have been dropped is new. A key is dropped only after its order has been
+ * archived, with the key's digest. So the node that took the request reads the customer's archived orders a page at a time, and sends the
+ * request again after each.
+ */
+public final class KeySearches {
+    private static final int PAGE = 100;
+
+    private KeySearches() {}
+
+    /** The next step of the search for a key that the shard doesn't know, or nothing if the key is new. */
+    public static Optional<Reply.Builder> next(Transaction tx, Request request) {
+        PlaceOrder order = request.getPlace();
+        if (!DatedKeys.mayBeDropped(tx, order.getIdempotencyKey()) || !ArchiveLookups.reach(tx, Long.MIN_VALUE)) {
+            return Optional.empty();
+        }
+        long epoch = Tables.KEY_EPOCH.get(tx).getNumber();
+        KeySearch search = request.getKeySearch();
+        if (!request.hasKeySearch() || search.getKeyEpoch() != epoch || search.getTimeline() != tx.timeline()) {
+            // This reply has no look-up, since a node of 0.5.0 would take any order that it found for the key's.
+            return Optional.of(goOn(KeySearch.newBuilder().setKeyEpoch(epoch).setTimeline(tx.timeline())));
+        }
+        if (search.getFoundNothing()) {
+            return Optional.empty();
+        }
+        ByteString prefix = OrderRef.prefixOf(order.getCustomer());
+        ByteString from = search.getSearchedThrough().isEmpty() ? prefix : Bytes.next(search.getSearchedThrough());
+        return Optional.of(
+                goOn(search.toBuilder()).setLookup(ArchiveLookups.lookup(tx, from, Bytes.after(prefix), PAGE + 1)));
+    }
+
+    /**
+     * Returns the refusal of the key, or the search with which to send the order again.
+     *
+     * @param page the first orders that the archive has for the reply's look-up
+     * @param whole whether they are all that the look-up asked for
+     */
+    public static Reply afterPage(PlaceOrder order, Reply reply, List<Copy> page, boolean whole) {
+        ByteString digest = ClientKeys.digestOf(order.getCustomer(), order.getIdempotencyKey());
+        if (page.stream().anyMatch(copy -> mayHaveKey(copy, digest))) {
+            return Storefront.refuse(Refusal.KEY_EXPIRED).build();
+        }
+        KeySearch.Builder search = reply.getKeySearch().toBuilder();
+        PageRoom room = new PageRoom(PAGE);
+        if (whole && page.stream().allMatch(room::takes)) {
+            return goOn(search.setFoundNothing(true)).build();
+        }
+        return goOn(search.setSearchedThrough(page.getLast().getKey())).build();
+    }
+
+    /** Releases 0.3.0 to 0.5.0 archived only the first three bytes of a digest, and earlier ones none. */
+    private static boolean mayHaveKey(Copy copy, ByteString digest) {
+        return digest.startsWith(Bytes.decode(OrderRow.parser(), copy.getRow()).getKeyDigest());
+    }
+
+    private static Reply.Builder goOn(KeySearch.Builder search) {
+        return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE).setKeySearch(search);
+    }
+}

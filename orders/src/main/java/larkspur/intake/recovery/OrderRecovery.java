@@ -1,0 +1,437 @@
+package larkspur.intake.recovery;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.events.Decision;
+import larkspur.events.Effect;
+import larkspur.events.Events;
+import larkspur.events.Operation;
+import larkspur.events.OrderEvent.OrderRecovered;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.PackedBasket;
+import larkspur.events.RefundKeys;
+import larkspur.events.Spread;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.archive.ErasureQueue;
+import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.changes.ShipmentNotes;
+import larkspur.intake.feed.Partitioning;
+import larkspur.intake.feed.Sequences;
+import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.OrderLayout;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.Stamps;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.saga.StockChecks;
+import larkspur.intake.storefront.PageRoom;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.ListedOrder;
+import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.Shipment;
+import larkspur.intake.v1.Status;
+import larkspur.spi.Bytes;
+import larkspur.spi.Message;
+import larkspur.spi.RecoveryRow;
+import larkspur.spi.RecoveryRules;
+import larkspur.spi.RecoveryRules.ListedCall;
+import larkspur.spi.Subject;
+import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.BackupEnd;
+import larkspur.spi.v1.OutageClock;
+import larkspur.spi.v1.RecoveryFindings;
+import larkspur.spi.v1.StoredRecovery;
+import larkspur.spi.v1.Verdict;
+
+/** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
+public final class OrderRecovery implements RecoveryRules {
+    private static final int LETTERS_AT_A_TIME = 256;
+    private static final int ORDERS_AT_A_TIME = 512;
+    private static final int KEY_DIGEST_DIGITS = 28;
+
+    /** A backup is about a second behind. The rest allows for an election, and for the clocks. */
+    private static final Duration LAST_SECONDS = Duration.ofSeconds(10);
+
+    /** Which of two orders keeps a key that both have, from the worst claim to the best. */
+    private enum Claim {
+        STORED,
+        LOST,
+        LOST_AND_CANCELLED,
+        CANCELLED,
+        LOST_AND_AUTHORIZED,
+        AUTHORIZED,
+        CONFIRMED
+    }
+
+    private final Consumer<Transaction> stopJobs;
+
+    public OrderRecovery(Consumer<Transaction> stopJobs) {
+        this.stopJobs = stopJobs;
+    }
+
+    @Override
+    public void beginUpgrade(Transaction tx) {
+        Sequences.upgrade(tx);
+        RecoveryRow.change(tx, row -> row.setUpgraded(true).setCollectingThrough(Backlogs.lastStamp(tx)));
+    }
+
+    /** An event that payment has not taken yet has the only copy of the payment token. */
+    @Override
+    public void onDropped(Transaction tx, Message event) {
+        String token = Events.paymentTokenIn(event);
+        if (!token.isEmpty()) {
+            UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setPaymentToken(token));
+        }
+        String newToken = Events.newPaymentTokenIn(event);
+        if (!newToken.isEmpty()) {
+            UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setNewPaymentToken(newToken));
+        }
+    }
+
+    @Override
+    public void take(Transaction tx, ByteString subject) {
+        UndecidedOrders.take(tx, new OrderRef(subject), note -> note);
+    }
+
+    @Override
+    public void take(Transaction tx, ListedCall call) {
+        // A provider's list is no authority on what can be an order.
+        OrderRef.parse(call.customer(), call.reference()).ifPresent(order -> take(tx, order, call));
+    }
+
+    @Override
+    public void take(Transaction tx, Reversal refund) {
+        OrderRef.parse(refund.customer(), refund.reference())
+                // The list also has the refunds of other clusters.
+                .filter(order -> isStored(tx, order) || mayBeArchived(tx, order))
+                .ifPresent(order -> {
+                    UndecidedOrders.take(tx, order, note -> note.addReturnedRefunds(refund.effect()));
+                    takeForLostChanges(tx, order);
+                });
+    }
+
+    private static void take(Transaction tx, OrderRef order, ListedCall call) {
+        Spread.in(call.memo())
+                .ifPresent(spread ->
+                        Partitioning.recover(tx, order, spread, !isStored(tx, order) && !mayBeArchived(tx, order)));
+        boolean forward = Stream.of(Effect.values())
+                .anyMatch(effect -> effect.operation.word().equals(call.operation()));
+        // These recoveries also list calls that are no news to intake, and those must not pass for a lost order's
+        // trace.
+        StoredRecovery recovery = RecoveryRow.read(tx);
+        boolean wentOn = forward && !((recovery.getRestartsStreams() || recovery.getResumed()) && isStored(tx, order));
+        UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
+        if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
+                .anyMatch(operation -> operation.word().equals(call.operation()))) {
+            takeForLostChanges(tx, order);
+        }
+        String digest = call.clientKeyDigest();
+        boolean hasKey = digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit);
+        ByteString key = hasKey ? ByteString.fromHex(digest) : ByteString.EMPTY;
+        if (!isStored(tx, order) && mayBeArchived(tx, order)) {
+            if (forward || hasKey) {
+                ListedOrders.askArchive(tx, order, call, key);
+                // The shard knew all such calls of an order that it had archived, so this one is very likely lost.
+                if (forward && hasKey) {
+                    claimKey(tx, order, key);
+                }
+            }
+        } else if (hasKey) {
+            if (!isStored(tx, order)) {
+                bringBack(tx, order, call.amount(), call.currency(), key);
+            }
+            claimKey(tx, order, key);
+        }
+    }
+
+    @Override
+    public Set<String> reversingProviders(Transaction tx) {
+        return Set.of(Steps.service(Step.PAYMENT));
+    }
+
+    private static void takeForLostChanges(Transaction tx, OrderRef order) {
+        UndecidedOrders.take(tx, order, note -> note.setMayLackChanges(true));
+        if (!isStored(tx, order) && mayBeArchived(tx, order)) {
+            ArchivedChanges.keep(tx, order, List.of(), List.of(), false);
+        }
+    }
+
+    private static boolean isStored(Transaction tx, OrderRef order) {
+        return Tables.ORDERS.lenient().get(tx, order.key()) != null;
+    }
+
+    /** An order that is newer than all that the shard has archived is certainly lost. */
+    private static boolean mayBeArchived(Transaction tx, OrderRef order) {
+        return ArchiveLookups.reach(tx, order.stamp());
+    }
+
+    static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
+        StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key);
+        if (Tables.FEED_BOUNDS.get(tx).getOn()) {
+            order.announceAsLost();
+        }
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setLost(findings.getLost() + 1)
+                    .setLostUnexpectedly(
+                            findings.getLostUnexpectedly() + (isExpectedLoss(ref, row.getBackupEnd()) ? 0 : 1));
+        });
+        return order;
+    }
+
+    /** A sound backup lacks only the orders of the cluster's last seconds, and those after the time that the operator has chosen. */
+    private static boolean isExpectedLoss(OrderRef order, BackupEnd backup) {
+        long acceptedAt = Stamps.millis(order.stamp());
+        return backup.getEndMillis() == 0
+                || Math.abs(acceptedAt - backup.getEndMillis()) <= LAST_SECONDS.toMillis()
+                || acceptedAt >= backup.getBeforeMillis() - LAST_SECONDS.toMillis();
+    }
+
+    /** Two orders have one key if the copy holds an order that the cluster dropped, or if two copies have run. */
+    private static void claimKey(Transaction tx, OrderRef order, ByteString key) {
+        OptionalLong holder = ClientKeys.holderOf(tx, order, key);
+        if (holder.isEmpty()) {
+            ClientKeys.takeBack(tx, order, key);
+        } else if (holder.getAsLong() != order.stamp()) {
+            UndecidedOrders.take(tx, order, note -> note.setKeyContested(true));
+            OrderRef rival = OrderRef.of(order.customer(), holder.getAsLong());
+            if (isStored(tx, rival)) {
+                UndecidedOrders.take(tx, rival, note -> note.setKeyContested(true));
+            } else {
+                // That one is archived. Its key has probably expired since the copy, and been used again.
+                var _ = hasBestClaim(tx, order, key, Claim.LOST_AND_AUTHORIZED);
+            }
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Claims are kept only during one recovery.
+    private static boolean hasBestClaim(Transaction tx, OrderRef order, ByteString key, Claim claim) {
+        return UndecidedOrders.claim(tx, ClientKeys.nameOf(order.key(), key), claim.ordinal());
+    }
+
+    @Override
+    public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
+        UnlistedChanges.noteIfUnlisted(tx);
+        if (from.isEmpty() && !RecoveryRow.read(tx).getUpgrading()) {
+            // An order whose check has been dropped waits for a timer, and has no call or event that names it.
+            StockChecks.awaited(tx).forEach(order -> take(tx, order.key()));
+            // An operator may have stopped a job in the lost history, and no provider would know.
+            stopJobs.accept(tx);
+        }
+        List<DeadLetters.Filed> letters =
+                DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
+        // Each order is written anew, with its basket.
+        PageRoom room = new PageRoom(LETTERS_AT_A_TIME);
+        for (DeadLetters.Filed letter : letters) {
+            if (room.hasOverflowed()) {
+                return Optional.of(letter.key());
+            }
+            if (doubted
+                    || (UndecidedOrders.find(tx, letter.order()) == null
+                            && !entersTimelineAsItIs(tx, letter.order(), room))) {
+                take(tx, letter.order().key());
+            }
+        }
+        return letters.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Bytes.next(letters.getLast().key()));
+    }
+
+    /** An unlisted order may have been replayed since the copy, and have got stuck again without a call. Returns false if it may have ended. */
+    private static boolean entersTimelineAsItIs(Transaction tx, OrderRef ref, PageRoom room) {
+        try {
+            StoredOrder order = StoredOrder.get(tx, ref);
+            var _ = room.takes(order);
+            RecoveredOrder.keepParked(order);
+            // A replay of news that intake has parked can end the order without any call.
+            return order.state().trouble.letters().stream().noneMatch(letter -> letter.getStep() == Step.DONE);
+        } catch (UnreadableException _) {
+            // The order stays undecided, and so holds up no other.
+            return false;
+        }
+    }
+
+    @Override
+    public Optional<ByteString> takeUnfinished(Transaction tx, ByteString from) {
+        List<ByteString> orders = new ArrayList<>();
+        OrderLayout.ROWS.scan(
+                tx, ByteString.EMPTY, from, (key, _) -> orders.add(key) && orders.size() < ORDERS_AT_A_TIME);
+        orders.stream()
+                .map(OrderRef::new)
+                .filter(order -> !isFinished(tx, order))
+                .forEach(order -> UndecidedOrders.take(tx, order, note -> note));
+        return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
+    }
+
+    private static boolean isFinished(Transaction tx, OrderRef order) {
+        try {
+            return StoredOrder.get(tx, order).state().isFinished();
+        } catch (UnreadableException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public Map<Integer, OutageClock> outageClocks(Transaction tx) {
+        return IntStream.range(0, Tables.OUTAGE_CLOCKS.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        step -> step, step -> Tables.OUTAGE_CLOCKS.get(step).get(tx)));
+    }
+
+    @Override
+    public long lastStamp(Transaction tx) {
+        return Backlogs.lastStamp(tx);
+    }
+
+    @Override
+    public List<ByteString> undecided(Transaction tx, ByteString from, int most) {
+        return UndecidedOrders.from(tx, from, most);
+    }
+
+    @Override
+    public List<ByteString> takeAwaited(Transaction tx, int most) {
+        return UndecidedOrders.takeAwaited(tx, most);
+    }
+
+    @Override
+    public boolean mayStayInDoubt(List<Verdict> calls, boolean lasting) {
+        // Each refund remembers one key, and a step may take over one more.
+        boolean hasStepsCall = lasting && calls.stream().anyMatch(Ledger::mayGoToItsStep);
+        return calls.size() - (hasStepsCall ? 1 : 0)
+                == calls.stream()
+                        .filter(call -> call.getOperation().equals(Operation.REFUND.word()))
+                        .flatMap(call -> RefundKeys.refundIn(call.getKey()).stream())
+                        .map(refund -> refund.getId())
+                        .distinct()
+                        .count();
+    }
+
+    @Override
+    public boolean decide(Transaction tx, Subject subject, List<Verdict> calls, Set<String> inDoubt) {
+        OrderRef ref = new OrderRef(subject.key());
+        RecoveryNote note = UndecidedOrders.find(tx, ref);
+        if (note == null) {
+            return true;
+        }
+        Ledger ledger = new Ledger(ref.id(), RefundKeys.withReturns(calls, note.getReturnedRefundsList()), inDoubt);
+        Optional<StoredOrder> order = StoredOrder.find(tx, subject);
+        // No list has named its key or its total, as when payment has deleted its calls.
+        if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {
+            StoredRecovery recovery = RecoveryRow.read(tx);
+            if (recovery.hasAsked() && !recovery.getAsked().getForgetLostOrders()) {
+                return false;
+            }
+            order = Optional.of(bringBack(tx, ref, 0, "", ByteString.EMPTY));
+        }
+        order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> decideAbsent(tx, subject, ledger, note));
+        UndecidedOrders.remove(tx, ref);
+        return true;
+    }
+
+    private static void decide(StoredOrder order, Ledger ledger, RecoveryNote note) {
+        OrderState state = order.state();
+        Status before = state.status;
+        boolean hasBasket = PackedBasket.hasLines(order.subject().body());
+        if (state.free && ledger.latestAuthorization().isPresent()) {
+            // A lost order of an earlier release, which authorized even a total of zero.
+            order.changeUnseen(lost -> lost.free = false);
+        }
+        Ruling ruling = Ruling.of(
+                new Ruling.Stored(
+                        before,
+                        state.reason,
+                        state.charge == Charge.CHARGED,
+                        hasBasket && !note.getWasArchived() && !state.wishes(Decision.CANCELLED),
+                        note.getKeyContested()),
+                ledger);
+        if (note.getKeyContested()) {
+            contest(order.tx(), order.ref(), state.keyDigest, claimOf(ruling, ledger, hasBasket));
+        }
+        boolean news = ruling instanceof Ruling.ToCancel && !order.awaitsNote();
+        new RecoveredOrder(order, ledger, note).apply(ruling);
+        count(order.tx(), news ? Status.CANCELLED : order.status() == before ? Status.PENDING : order.status());
+    }
+
+    private static void decideAbsent(Transaction tx, Subject subject, Ledger ledger, RecoveryNote note) {
+        OrderRef ref = new OrderRef(subject.key());
+        Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+        Optional<ListedOrder> postponed = note.getWentOn() ? ListedOrders.postpone(tx, ref) : Optional.empty();
+        if (postponed.isEmpty()) {
+            finishSteps(tx, subject, ledger, ruling);
+        } else if (note.getKeyContested()) {
+            contest(tx, ref, postponed.get().getKeyDigest(), claimOf(ruling, ledger, false));
+        }
+    }
+
+    private static void contest(Transaction tx, OrderRef order, ByteString key, Claim claim) {
+        if (hasBestClaim(tx, order, key, claim)
+                && !ClientKeys.holderOf(tx, order, key).equals(OptionalLong.of(order.stamp()))) {
+            ClientKeys.takeBack(tx, order, key);
+        }
+    }
+
+    private static Claim claimOf(Ruling ruling, Ledger ledger, boolean hasBasket) {
+        if (ruling instanceof Ruling.Confirmed) {
+            return Claim.CONFIRMED;
+        }
+        if (ledger.hasAnyEffect()) {
+            return hasBasket ? Claim.AUTHORIZED : Claim.LOST_AND_AUTHORIZED;
+        }
+        if (ruling instanceof Ruling.Cancelled) {
+            return hasBasket ? Claim.CANCELLED : Claim.LOST_AND_CANCELLED;
+        }
+        return hasBasket ? Claim.STORED : Claim.LOST;
+    }
+
+    /** An archived order owes nothing at payment, but the warehouse may not have undone its part yet. */
+    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger, Ruling ruling) {
+        OrderRef ref = new OrderRef(subject.key());
+        List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
+        boolean erased = ledger.hasNote(Decision.ERASED);
+        if (erased) {
+            // The search of the archive may yet find a copy from before the erasure.
+            ErasureQueue.add(tx, ref);
+        }
+        if ((erased || !ledger.refunds().isEmpty() || !shipments.isEmpty()) && mayBeArchived(tx, ref)) {
+            ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments, erased);
+        }
+        StepPlans plans = new StepPlans(ledger);
+        if (!(ruling instanceof Ruling.Confirmed)) {
+            plans.dismiss(ledger.dismissedSteps());
+            plans.undoAtWarehouse();
+        }
+        new OrderWork(tx, subject, 0)
+                .publish(new OrderRecovered(plans.outcome(tx).build()));
+        count(tx, Status.PENDING);
+    }
+
+    /** @param ending the final status that recovery has given the order, or any other if none */
+    private static void count(Transaction tx, Status ending) {
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setOrders(findings.getOrders() + 1)
+                    .setConfirmed(findings.getConfirmed() + (ending == Status.CONFIRMED ? 1 : 0))
+                    .setRejected(findings.getRejected() + (ending == Status.REJECTED ? 1 : 0))
+                    .setCancelled(findings.getCancelled() + (ending == Status.CANCELLED ? 1 : 0));
+        });
+    }
+}

@@ -1,0 +1,83 @@
+package larkspur.intake.saga;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import larkspur.events.Holds;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.OrderWork;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.Attempts;
+import larkspur.intake.orders.History;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Status;
+import larkspur.spi.Message;
+
+/** Decides what the news of a booked shipment does: it confirms the order, waits for the provider's time, or is parked. */
+final class Bookings {
+    /** If payment stays silent for so long, the warehouse's time must do. An outage there makes no booked order stuck. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private Bookings() {}
+
+    /** A confirmation can't be taken back, so news that has waited must not make one on a hold that is gone by now. */
+    static void booked(OrderWork work, ShipmentBooked booked) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (!order.state().isUndecided()) {
+            return;
+        }
+        Message news = Objects.requireNonNull(work.cause());
+        // Fresh news may have overtaken payment's, and news that was set aside may be older than a renewal.
+        boolean trustsOrder = order.state().holdExpiresAt != 0 && (news.isRepeated() || booked.holdExpiresAt() == 0);
+        long expiresAt = trustsOrder ? order.state().holdExpiresAt : booked.holdExpiresAt();
+        if (expiresAt != 0
+                && !order.knowsProviderTime()
+                && news.deferredMillis(order.tx().elapsedMillis()) < PATIENCE.toMillis()) {
+            awaitTime(order, news);
+        } else if (Replays.mayRenew(order) && Holds.needsRenewal(expiresAt, order.providerMillis())) {
+            order.change(state -> Progress.reach(order, state, Step.SHIPPING));
+            Replays.renew(order, List.of(), List.of(news.setAside()));
+        } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
+            confirm(order, booked);
+        } else {
+            park(order, news, expiresAt);
+        }
+    }
+
+    private static void awaitTime(StoredOrder order, Message news) {
+        if (order.state().step != Step.SHIPPING) {
+            order.change(state -> Progress.reach(order, state, Step.SHIPPING));
+        }
+        Attempts.stopBlaming(order, Step.SHIPPING);
+        order.tx().defer(news);
+    }
+
+    /** Keeps the news for a replay, which renews the hold. */
+    private static void park(StoredOrder order, Message news, long expiresAt) {
+        order.tx().park(news);
+        order.change(state -> {
+            state.holdExpiresAt = expiresAt;
+            DeadLetters.file(order, state, Step.DONE, Reason.HOLD_EXPIRED, Holds.EXPIRED, false);
+            Progress.reach(order, state, Step.SHIPPING);
+            Progress.stick(order, state, Reason.HOLD_EXPIRED);
+        });
+    }
+
+    private static void confirm(StoredOrder order, ShipmentBooked booked) {
+        order.change(state -> {
+            History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
+            state.status = Status.CONFIRMED;
+            state.reason = Reason.NO_REASON;
+            state.charge = Charge.CHARGING;
+            state.trackingNumber = booked.trackingNumber();
+            state.awaitsDispatch = booked.awaitsDispatch();
+        });
+        order.publish(new OrderConfirmed(order.state().total, order.currency()));
+        Dispatches.askIfOwed(order);
+    }
+}

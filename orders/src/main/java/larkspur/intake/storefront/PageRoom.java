@@ -1,0 +1,74 @@
+package larkspur.intake.storefront;
+
+import java.util.List;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PendingChange;
+import larkspur.intake.v1.Shipment;
+import larkspur.spi.Bytes;
+
+/**
+ * Says where a page of orders ends: at its limit, or once its baskets and shipments are large. The nodes and the archive each supply
+ * orders up to the first that doesn't fit.
+ */
+public final class PageRoom {
+    /** A hundred ordinary orders take a tenth of this. */
+    private static final int BASKET_BYTES = 256 << 10;
+
+    /** No basket is larger than the request that brought it. */
+    public static final int MOST_ORDER_BYTES = 256 << 10;
+    /** With the order that fills it and the one beyond. */
+    public static final int MOST_PAGE_BYTES = BASKET_BYTES + 2 * MOST_ORDER_BYTES;
+
+    private boolean overflowed;
+    private int orders;
+    private int bytes = BASKET_BYTES;
+
+    public PageRoom(int limit) {
+        orders = limit;
+    }
+
+    /** Whether the next order is on the page. */
+    public boolean takes(Copy copy) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        return takes(row.getBasket().size() + sizeOf(row.getShipmentsList()));
+    }
+
+    public boolean takes(StoredOrder order) {
+        return takes(order.basket().size() + sizeOf(order.state().shipments) + sizeOf(order.state().wishedShipments));
+    }
+
+    public boolean takes(Order order) {
+        return takes(order.getBasket().size() + sizeOf(order.getShipmentsList()) + sizeOfPending(order));
+    }
+
+    private boolean takes(int orderBytes) {
+        overflowed = orders <= 0 || bytes <= 0;
+        orders--;
+        bytes -= orderBytes;
+        return !overflowed;
+    }
+
+    /** The same size as the order's state gives, so that the nodes and the archive end a page at the same order. */
+    private static int sizeOfPending(Order order) {
+        return order.getPendingChangesCount() == 0
+                ? 0
+                : sizeOf(order.getPendingChangesList().stream()
+                        .map(PendingChange::getShipment)
+                        .toList());
+    }
+
+    private static int sizeOf(List<Shipment> shipments) {
+        int size = 0;
+        for (int index = 0; index < shipments.size(); index++) {
+            size += shipments.get(index).getSerializedSize();
+        }
+        return size;
+    }
+
+    public boolean hasOverflowed() {
+        return overflowed;
+    }
+}

@@ -1,0 +1,252 @@
+package larkspur.intake.storefront;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import larkspur.events.OrderEvent.OrderPlaced;
+import larkspur.events.OrderRef;
+import larkspur.events.PackedBasket;
+import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.backlog.LimitAudit;
+import larkspur.intake.changes.PersonalData;
+import larkspur.intake.feed.FeedMode;
+import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.keys.DatedKeys;
+import larkspur.intake.keys.KeySearches;
+import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.orders.Overdue;
+import larkspur.intake.orders.Stamps;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.saga.StockChecks;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.ReadRate;
+import larkspur.spi.Bytes;
+import larkspur.spi.Transaction;
+
+/** What a storefront asks: to place an order, read one, or list a customer's. */
+public final class Storefront {
+    /** An upper bound on an order's size without its basket: its fields, its name, the providers' texts and the longest history. */
+    private static final int MOST_BYTES_BESIDE_BASKET = 2560;
+
+    private final Backlogs backlogs;
+    private final IntPredicate shortOfDisk;
+    private final IntFunction<FeedMode> feed;
+    private final StockChecks checks;
+    private final PackedBasket baskets = new PackedBasket();
+
+    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed, StockChecks checks) {
+        this.checks = checks;
+        this.backlogs = backlogs;
+        this.shortOfDisk = shortOfDisk;
+        this.feed = feed;
+    }
+
+    public Reply.Builder place(Transaction tx, Request whole) {
+        PlaceOrder request = whole.getPlace();
+        ClientKeys.Key key = ClientKeys.keyOf(request);
+        // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
+        KeyRow used = ClientKeys.find(tx, key);
+        if (used != null) {
+            if (UndecidedOrders.mayChangeHands(tx, key.row())) {
+                return refuse(Refusal.NOT_RECONCILED);
+            }
+            if (!used.getContentLost() && used.getTokenDigest() != key.tokenDigest()) {
+                return refuse(Refusal.KEY_REUSED);
+            }
+            OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
+            return StoredOrder.find(tx, earlier)
+                    .map(order -> repeat(request, order.show()))
+                    .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
+        }
+        if (request.getRepeatOnly()) {
+            return refuse(Refusal.NOT_A_REPEAT);
+        }
+        // This comes before the limits too, since their refusals say that no order exists under the key.
+        Optional<Reply.Builder> search = KeySearches.next(tx, whole);
+        if (search.isPresent()) {
+            return search.get();
+        }
+
+        backlogs.audit.follow(tx);
+        boolean storageFull = shortOfDisk.test(tx.shard());
+        if (storageFull || backlogs.isFull(tx)) {
+            return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+        }
+        if (backlogs.audit.isDue(tx)) {
+            LimitAudit.awaitVerdict(tx);
+            return refuse(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
+        }
+        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
+        if (stale.isPresent()) {
+            return stale.get();
+        }
+        boolean fed = turnFeed(tx);
+        DatedKeys.dropListOfHours(tx);
+        long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
+        Backlogs.countAccepted(tx, stamp);
+        OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
+        ClientKeys.open(tx, key, ref.stamp(), request.getIdempotencyKey());
+        PackedBasket basket = baskets.read(request.getBasket());
+        StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
+        Order view = order.show(request.getCustomer(), ref.id());
+        checks.start(
+                order,
+                basket,
+                new OrderPlaced(
+                        order.state().total,
+                        order.currency(),
+                        order.state().free ? "" : request.getPaymentToken(),
+                        order.acceptance()));
+        return Reply.newBuilder().setOrder(view);
+    }
+
+    /** Turns the shard's feed on or off, as the nodes were told, and returns whether it is on. */
+    public boolean turnFeed(Transaction tx) {
+        return FeedOutbox.turn(tx, feed.apply(tx.shard()));
+    }
+
+    /** Adds whether {@link #place} would refuse a new order now. */
+    public Backlog.Builder withRefusals(Transaction tx, Backlog.Builder backlog) {
+        return backlog.setShardsStorageFull(shortOfDisk.test(tx.shard()) ? 1 : 0)
+                .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0);
+    }
+
+    public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
+        return matches(request, earlier)
+                ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
+                : refuse(Refusal.KEY_REUSED);
+    }
+
+    /** Compares all that the order still has. An erasure leaves its lines and money, and a restore may leave only its money, or nothing. */
+    private static boolean matches(PlaceOrder request, Order earlier) {
+        PackedBasket kept = PackedBasket.of(earlier.getBasket());
+        if (kept.lines() > 0) {
+            return earlier.getBasket()
+                    .equals(kept.hasAddress() ? request.getBasket() : PersonalData.removedFrom(request.getBasket()));
+        }
+        PackedBasket asked = PackedBasket.of(request.getBasket());
+        return kept.currency().isEmpty()
+                || (kept.currency().equals(asked.currency())
+                        && earlier.getTotal() == asked.sumOfLines() + request.getAdjustedBy());
+    }
+
+    public static Reply.Builder read(Transaction tx, ReadOrder request) {
+        Optional<StoredOrder> order = StoredOrder.find(tx, request.getOrder());
+        if (order.isEmpty()) {
+            ArchiveLookups.awaitReturn(tx, request);
+            return notHere(tx, request.getOrder());
+        }
+        Order view = order.get()
+                .show(request.getOrder().getCustomer(), request.getOrder().getId());
+        Reply.Builder reply = Reply.newBuilder().setOrder(view);
+        if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
+            order.get().awaitChange();
+            Overdue.millisUntilNext(order.get()).ifPresent(reply::setChangesInMillis);
+        }
+        return reply;
+    }
+
+    /** Gives an upper bound for an ordinary order, since its exact size would cost a third as much as finding the order. */
+    public static int sizeOf(Reply reply) {
+        int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
+        return reply.hasOrder()
+                        && reply.getOrder().getRefundsCount() == 0
+                        && reply.getOrder().getShipmentsCount() == 0
+                        && reply.getOrder().getPendingChangesCount() == 0
+                        && mostBytes <= ReadRate.SMALL_BYTES
+                ? mostBytes
+                : reply.getSerializedSize();
+    }
+
+    public static String readerOf(Request request) {
+        if (request.hasSearch()) {
+            return OrderSearches.readerOf(request.getSearch());
+        }
+        return request.hasList()
+                ? request.getList().getCustomer()
+                : request.getRead().getOrder().getCustomer();
+    }
+
+    /** The cursor is the id of the last order on the page before. */
+    public static Reply.Builder list(Transaction tx, ListOrders request) {
+        ByteString from = ByteString.EMPTY;
+        if (!request.getCursor().isEmpty()) {
+            Optional<OrderRef> last = OrderRef.parse(request.getCustomer(), request.getCursor());
+            if (last.isEmpty()) {
+                return refuse(Refusal.BAD_CURSOR);
+            }
+            from = Bytes.next(last.get().key());
+        }
+        int wanted = request.getLimit() + 1;
+        PageRoom room = new PageRoom(request.getLimit());
+        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room);
+        List<Order> orders = new ArrayList<>(newest.size());
+        for (StoredOrder order : newest) {
+            orders.add(order.show(request.getCustomer(), order.ref().id()));
+        }
+        long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
+        if (!ArchiveLookups.reach(tx, oldest)) {
+            return page(request, orders);
+        }
+        ByteString prefix = OrderRef.prefixOf(request.getCustomer());
+        return Reply.newBuilder()
+                .setOrders(OrderPage.newBuilder().addAllOrders(orders))
+                .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
+    }
+
+    /** The page gets a cursor only if the list has an order that doesn't fit into it. */
+    public static Reply.Builder page(ListOrders request, List<Order> newestFirst) {
+        PageRoom room = new PageRoom(request.getLimit());
+        OrderPage.Builder page = OrderPage.newBuilder();
+        for (Order order : newestFirst) {
+            if (!room.takes(order)) {
+                page.setNextCursor(page.getOrders(page.getOrdersCount() - 1).getId());
+                break;
+            }
+            page.addOrders(order);
+        }
+        return Reply.newBuilder().setOrders(page);
+    }
+
+    /**
+     * The answer about an order that the shard doesn't hold. Nodes that have gone back to old data can't always tell, so only an id that
+     * can't be this customer's is denied. See journal/denying-no-order.md.
+     */
+    public static Reply.Builder notHere(Transaction tx, OrderName name) {
+        Optional<OrderRef> ref = OrderRef.parse(name.getCustomer(), name.getId());
+        boolean mayBeLost = ref.isPresent();
+        return ref.flatMap(order -> ArchiveLookups.lookup(tx, order))
+                .map(lookup -> lookUp(lookup).setMayBeLost(mayBeLost))
+                .orElseGet(() -> absent(mayBeLost));
+    }
+
+    /** The answer about an order that neither the shard nor the archive holds. */
+    public static Reply.Builder absent(boolean mayBeLost) {
+        return refuse(mayBeLost ? Refusal.ORDER_UNKNOWN : Refusal.NOT_FOUND);
+    }
+
+    private static Reply.Builder lookUp(Lookup lookup) {
+        return refuse(Refusal.ARCHIVE_UNAVAILABLE).setLookup(lookup);
+    }
+
+    public static Reply.Builder refuse(Refusal refusal) {
+        return Reply.newBuilder().setRefusal(refusal);
+    }
+}
