@@ -663,6 +663,18 @@ All follow from changed promises.
 - `SilentWitnessTest` expects `order_unknown` for made-up and lost ids. `ReturnedRefundTest` expects only 404 and 405 to mean that there is no list.
 - `KeyedCluster`'s provider keeps the marks of settings, and is otherwise as silent as before.
 
+A second reader, a model that wrote none of this, has checked these allowances against the code of `verify`, the simulation and the outside check.
+
+| Allowance | Verdict |
+|---|---|
+| Counts may fall, and a stuck order may end with no replay, across a recovery | Sound. Both need a later timeline in the version, and the first also a count that reads null. The lost history may have replayed the order |
+| An equal count in a later timeline proves nothing | Sound, but it had no test, and the rule that replaced it judged only orders that ended. [Both are mended](judging-a-recovery.md#a-hold-that-seemed-to-have-no-replay) |
+| `charge: failed` after a dismissal's note | Sound. It needs that note in the ledger before the answer |
+| The outside check's extra replay, reason `restored` and dead letter on a confirmed order | Sound. Each needs an order that is not yet charged, and a separate rule holds every hold and capture after a restore against a request to replay |
+| `AcrossRestores` leaves out a twin's answers, and the counts in seeds that begin at version 5 | The first is needed, since the cluster never knew those answers. The second is wider than needed, because it also covers a recovery after the raise. The other seeds judge that case |
+
+At cluster version 5 no count reads null, so `verify` can't tell there whether a charge after a recovery had a replay.
+
 ### The lease
 
 - A power cut with a provider down now has the outage begin 2 s before the cut (`Shop.cutPowerInAnOutageOf`), in `RestartInOutageTest`, `BeyondARestoreTest`, `CostOfAnOutageTest`, `ForgottenEndingTest`, `FullOldCopyTest` and `WaitingNotesTest`. Their assertions are the same. An outage that begins during the cut keeps the shard closed, which has a test of its own.

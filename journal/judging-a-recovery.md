@@ -70,3 +70,14 @@ for that reason alone. The rule about positions matters only when nothing else h
 
 A test marked `@ExpectedToFail` used to pass on any assertion, including those of the closing judge. It now expects `KnownFailure`, which only
 the assertion that its issue breaks can throw.
+
+## A hold that seemed to have no replay
+
+Seed 2000000237 failed P12: an order read `stuck` with `hold: none`, was authorized later, and ended with a count of 0 replays. It was listed as a possible unasked charge.
+
+The seed fails at 8eb1d651 and passes at 132d14ac with the same fingerprint, so the run is the same and only the judge differs. Its story settles the matter. An operator replayed everything at 35.95 s,
+the card was authorized at 36.06 s in timeline 0, and the backup was then restored to 25.5 s. The recovery made no call but two look-ups, and the order rightly showed `replays: null`.
+The judge had taken the recorded count, which the restore had set back to 0, as proof that nobody replayed. 132d14ac had mended that for another seed, with no test, and this seed was never run again.
+
+`JudgeTest` and `RestoresTest` now script the case, and both fail without that rule. Reading it showed a gap beside it: a hold that follows a recovery with no replay was flagged only if the order
+then ended, and only in the last timeline. An order that got such a hold and then stuck again passed. Each answer is now held against the calls of its own timeline.

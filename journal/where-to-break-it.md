@@ -48,6 +48,10 @@ Not tried: a pooler, a restore during the first reading, a replay with another c
 - Copy the backup's store, sell for a minute, and restore from the copy. Then try an idle cluster with one last order, which stops needlessly.
 - With a real Kafka: add partitions after the backup, sell, restore, and compare each order's partitions.
 
+A model tester has tried the first two on three real nodes at 9d097223, in one run, and broke nothing. It placed 35 orders: one for each of the eight faults on `authorize`, `reserve`, `book` and `capture`, one for a sold-out item, and two more with refused captures.
+It restored with `--before` twice in a row, and neither recovery made a hold or a capture. Between the two it dismissed one parked capture and gave another a new card, and payment lost the answers to both voids.
+Both orders came back with `charge: failed`, stayed out of the bulk replay, and the old card was not charged. Services apart, cluster version 5 and a node of 0.5.0 were not tried.
+
 ## The lease
 
 - Copy all folders of a running cluster (SIGSTOP, `cp -a`, SIGCONT), and start the copy with other `--nodes`, as `LeaseIT` does. Do it idle and under load, with each provider down or flapping, during a rolling restart, and during a split. The copy must answer only 503, and the cluster must not close.

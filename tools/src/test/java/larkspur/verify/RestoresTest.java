@@ -222,6 +222,11 @@ class RestoresTest {
                         wasParked(parked().setMayLackReplays(true).setAttempt(0), 0),
                         P6,
                         P13),
+                breaks("it got its hold in a replay that the restore has lost", heldAfterBeingStuck(61_000, POSITION)),
+                breaks(
+                        "it gets a hold with no replay, and goes no further",
+                        heldAfterBeingStuck(69_000, LATER_POSITION),
+                        P13),
                 breaks("its version jumps with no recovery", wasStuck(), P6),
                 breaks(
                         "an earlier timeline is shown after a later one",
@@ -285,6 +290,18 @@ class RestoresTest {
         return story.end(anew(confirmed()
                         .setMayLackReplays(parked.getMayLackReplays())
                         .setReplays(replays)))
+                .recovered();
+    }
+
+    private static Story heldAfterBeingStuck(long at, String position) {
+        return accepted()
+                .read(60_000, stuck().setHold("none"))
+                .did(at, "authorize", call -> call.setPosition(position))
+                .end(parked().setMayLackReplays(true)
+                        .setAttempt(0)
+                        .setStep("stock")
+                        .setHold("held"))
+                .allowingStuck()
                 .recovered();
     }
 

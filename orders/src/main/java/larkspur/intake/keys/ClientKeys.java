@@ -96,7 +96,7 @@ public final class ClientKeys {
         }
     }
 
-    /** @param text the key as its client sent it */
+    /** Stores the key of a new order. The text is the key as its client sent it. */
     public static void open(Transaction tx, Key key, long stamp, String text) {
         KeyRow.Builder row = KeyRow.newBuilder()
                 .setStamp(stamp)

@@ -148,7 +148,11 @@ public final class DeadLetters {
         }
     }
 
-    /** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */
+    /**
+     * Names a letter.
+     *
+     * @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving
+     */
     public static Letter letter(Step step, Reason reason, boolean forward) {
         return Letter.newBuilder()
                 .setStep(step)

@@ -64,6 +64,28 @@ class JudgeTest {
         });
     }
 
+    /** The copy has the order stuck with no hold, and the providers have all that its lost replay did. */
+    @Test
+    void aReplayThatARestoreForgotExplainsTheHoldThatItMade() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            shop.idle(30);
+            assertThat(shop.read(order).getHold()).isEqualTo("none");
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.idle(30);
+            List<String> beforeTheRestore = shop.executed();
+            shop.restore(copy);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getCharge, SeenOrder::getReplays, SeenOrder::getMayLackReplays)
+                    .containsExactly("charged", 0, true);
+            assertThat(shop.executed()).contains("capture").isEqualTo(beforeTheRestore);
+        });
+    }
+
     @Test
     void anOrderOfTheCopyMayNotLoseItsBasket() {
         assertFails("P1 ", shop -> {

@@ -3,7 +3,9 @@ package larkspur.verify.checks;
 import static larkspur.verify.checks.Promise.P13;
 
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.Stream;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
@@ -23,7 +25,7 @@ final class Replays {
         if (end.is("stuck")) {
             checkStillStuck(order, end, terms, unreached, findings);
         }
-        checkChargedUnasked(order, end, findings);
+        checkChargedUnasked(order, terms, findings);
         for (State state : order.states()) {
             Sighting settled = state.first();
             if (!settled.isFinal() || end.order().getReplays() <= state.order().getReplays()) {
@@ -51,15 +53,23 @@ final class Replays {
         }
     }
 
-    /** Only the latest timeline can be judged, since a later restore loses the record of an earlier one's replays. */
-    private static void checkChargedUnasked(OrderEvidence order, Sighting end, Findings findings) {
-        long timeline = Recoveries.timelineIn(end.order());
-        if (end.isFinal() && end.order().getMayLackReplays() && end.order().getReplays() == 0) {
-            Stream.concat(order.executed("authorize").stream(), order.executed("capture").stream())
-                    .filter(call -> Recoveries.timelineOf(call).orElse(0) == timeline)
-                    .findFirst()
-                    .ifPresent(call -> findings.flag(
-                            P13, order, "after a recovery it got %s, with no replay".formatted(Words.of(call))));
+    /** A restore loses the record of earlier replays, so each timeline's calls are held against the answers of that same timeline. */
+    private static void checkChargedUnasked(OrderEvidence order, Terms terms, Findings findings) {
+        for (State state : order.states()) {
+            if (!state.order().getMayLackReplays() || state.order().getReplays() > 0) {
+                continue;
+            }
+            Optional<Call> unasked = Stream.concat(
+                            order.executed("authorize").stream(), order.executed("capture").stream())
+                    .filter(call -> Recoveries.timelineOf(call).orElse(0) == Recoveries.timelineIn(state.order())
+                            && terms.before(
+                                    call.getExecutedMicros(), state.last().sentMicros()))
+                    .findFirst();
+            if (unasked.isPresent()) {
+                findings.flag(
+                        P13, order, "after a recovery it got %s, with no replay".formatted(Words.of(unasked.get())));
+                return;
+            }
         }
     }
 
