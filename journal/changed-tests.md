@@ -701,6 +701,10 @@ At cluster version 5 no count reads null, so `verify` can't tell there whether a
 - The seeds' operator (`BackupRestore`) accepts the new refusal of a time that no provider had confirmed, only in a restore to an earlier time.
 - `FileEraserTest`'s proxy answers `copies()` with itself, so that its faults still apply.
 
+**A second reader** compared these with 0.5.0's tests, and tightened two. `…ByClocksThatStayWrong` had also passed if the later orders got 503, where the old test demanded each one back without its basket. It demands that again.
+The simulated archive let any bytes replace a file that had a second copy, which with a backup is every file. It now allows only the bytes that the file first had. Both pass.
+The others are as strict, with two caveats: the two deleted tests leave their bugs open with no test, and a stop with a hung store is now held to an error and no longer to losing nothing.
+
 ### Keys and limits
 
 - The three tests of L4a and W4 were expected to fail. They now assert the stated limit, and the first and last also that a token or a UUIDv7 closes it.

@@ -71,6 +71,17 @@ Both orders came back with `charge: failed`, stayed out of the bulk replay, and 
 - Stop nodes in every order and at every spacing with a sound store, and look for a false exit code 75. With the store down, look for a stop in which no node gives it.
 - Step all nodes' clocks with libfaketime, restart them with one or both providers down, and use `restore --before`.
 
+**Tried** by a model that wrote none of it, on three real nodes with folders, by `experiments/finds/two-copies/one_bad_copy.py`. Nothing was lost.
+
+| Step | Result |
+|---|---|
+| One copy each of 137 random files of the archive and the backup deleted, cut short or flipped, in a sale with 117 erased orders and `erase-within=1m` | `verify` passed on 10,500 orders |
+| All nodes killed, and restored from that backup | `verify` passed, and no order was lost |
+| The backup's folder taken away in a sale | No file was added to the archive, and `verify` passed |
+| The whole archive deleted after that | Files came back from their second copies. Two had lost that copy in the first step, so their orders got 503 and the alarm named them. The message for a file that was cut short was unclear, and is mended |
+
+`status` said "Nothing needs attention" after the first step. A damaged copy that no read meets is found only by the weekly check, as the manual says. Hung stores, a new secret, memory snapshots, spaced stops and stepped clocks were not tried.
+
 ## Keys and limits
 
 - Take payment down, fill one customer's shard, lower the limit, and kill or freeze leaders while the backlog drains. Count 202s after `settings` has answered. Change the limit several times while a shard is down. Split during an audit. Kill a shard just after a lowering, and check that the former limit reopens the shop.

@@ -73,7 +73,9 @@ final class Blocks implements AutoCloseable {
         try {
             int size = Math.clamp(Zstd.getFrameContentSize(frame), 0, MOST_BYTES);
             block = Block.parseFrom(READER.get().decompress(frame, size));
-        } catch (ZstdException | InvalidProtocolBufferException | IndexOutOfBoundsException e) {
+        } catch (IndexOutOfBoundsException e) {
+            throw new IOException(file + " is damaged: it has been cut short", e);
+        } catch (ZstdException | InvalidProtocolBufferException e) {
             throw new IOException(file + " is damaged: " + e.getMessage(), e);
         }
         if (block.getVersion() != VERSION) {

@@ -56,6 +56,7 @@ final class ObjectStores {
     private final Plant plant;
     private final Dice dice;
     private final BackupStore backup;
+    private final Map<String, Integer> firstContents = new HashMap<>();
     private final SortedMap<String, byte[]> shared = new TreeMap<>();
     private final SortedMap<String, byte[]> elsewhere = new TreeMap<>();
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
@@ -238,8 +239,10 @@ final class ObjectStores {
                 }
                 stored[dice.below(stored.length)] ^= 1;
             }
-            // Only a repair from the second copy may write a file again.
-            if (folder().put(name, stored) != null && !backup.files().containsKey(SecondCopies.FOLDER + name)) {
+            // Only a repair from the second copy may write a file again, and only with the bytes that it had.
+            int first = firstContents.computeIfAbsent(name, _ -> Arrays.hashCode(bytes));
+            if (folder().put(name, stored) != null
+                    && !(backup.files().containsKey(SecondCopies.FOLDER + name) && first == Arrays.hashCode(bytes))) {
                 throw new AssertionError(name + " was written twice");
             }
             story.count("archive files written", 1);
