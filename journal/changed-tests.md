@@ -716,6 +716,8 @@ The others are as strict, with two caveats: the two deleted tests leave their bu
 - `BacklogLimitTest.assertBothBoundsAfterLowering` takes payment down 5 s before it restarts all nodes, and not in the same instant, because a cold start now waits for a provider that was up until then. Its bounds and its sale are unchanged.
 - The simulation's `ExpiringKeys` no longer leaves out clock steps, which is stricter.
 
+**A second reader** compared these with 0.5.0's, and finds each as strict or stricter. The tests of lending went with the feature. The later outage in `assertBothBoundsAfterLowering` is a changed timing, but the test is about the limit, and the case that it avoids has its own test in `SilentWitnessTest`.
+
 ### The health report
 
 - `tests/pages/logic.test.js` lost its ten tests of the console's own alarm rules, which are deleted. Their cases are now tests of the nodes' rules, in `ChecksTest` and `ClusterJudgeTest`. Three rules have no direct successor ("no order has settled", "orders are piling up", "failed its last calls"): the age of the oldest call and the health checks replace them.
@@ -737,3 +739,13 @@ The others are as strict, with two caveats: the two deleted tests leave their bu
 **A second reader** compared the changes to `UpgradedLogTest`, `DataFolderTest`, `ResolutionTest`, `ApiTest`, `RealOrdersIT` and `tests/upgrade/test` with 0.5.0's. All but the first are as strict or stricter.
 `UpgradedLogTest`'s two cases never passed, and their successor asks for less: an operator who confirms an old log is still believed. That follows from the design, since no file of those releases tells the two logs apart.
 The reader changed one text in `ReleasesTest`, whose message gave a refused node's version as the cluster's.
+
+### Tests that passed once their draws had shifted
+
+A second reader traced these. Two of them had hidden a fault of the gate.
+
+| Change | Verdict |
+|---|---|
+| `Sale` begins once the founders have agreed | **The wait is right, but it hid a bug.** `/readyz` waits for the same agreement, and without the wait the first order of `partialTroubleDelays…` takes 390 ms at a node that is not ready. The 285 calls had another cause, which the new draws only dodged: [one false alarm](gate.md#two-faults-that-one-seed-hid) made the gate notice the outage late. That is fixed. With the old start, that run's first second now has 153 calls where it had 214 |
+| `ProxyRefusalTest`'s fragile provider passed again | **The system was at fault.** Seed 9 of the first 24 collapsed the provider. [It is fixed](gate.md#two-faults-that-one-seed-hid), and the test now plays that seed beside its own |
+| `CutLinkTest` and `FullDiskTest` try several seeds in an expected failure | Accepted. Each fails if any seed shows the bug, so a fix must pass all of them, with the same limits |

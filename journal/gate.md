@@ -100,6 +100,23 @@ Without the last clause, a node that was throttled at night would be slow for th
 The new law was first given to every cluster. Three nodes then used 83% of the spare capacity in the median of 200 drains, against 95%:
 a node that once fell under 6 a second stayed there. Twelve used 97%, and 48 or 200 at least 98%. It now applies above twelve nodes.
 
+## Two faults that one seed hid
+
+Both were found by playing a test of the whole simulated cluster on more seeds than its own.
+
+**A false alarm at the start of an outage.** The last calls before an outage can be slow by chance, so that the gate closes a little early, and one of their answers opens it again. The gate took that for a provider that had become slow,
+and raised its patience from 290 to 480 ms just as the real outage began. Now only a second false alarm, within three latencies of the first, does that. We had first suspected the new requests for leases and abilities.
+
+| Calls in an outage's first second, at 300 orders a second, in 80 runs | Median | The four highest |
+|---|---|---|
+| Before | 167 | 222, 225, 229, 251 |
+| **Now** | 165 | 187, 189, 190, 191 |
+
+About 70 calls follow in the other 89 s, so nine of those runs passed the budget of 270, and none does now.
+
+**Throttled look-ups.** If a provider never says `not_executed`, each 429 costs a look-up and a pause before the call is sent again. Four throttled look-ups counted as four strikes before any throttled call could have been served.
+The gate then held that the provider singled those orders out, ignored its 429s, and offered up to 1.9 times its capacity. A look-up's 429 is no longer a strike. The provider collapsed in one run of 24 before, and in none of 100 since.
+
 ## Limits
 
 - Shares even out over tens of seconds. The slowest node gets 0.64 or more of an even share where that is 600 calls a

@@ -90,6 +90,19 @@ Both orders came back with `charge: failed`, stayed out of the bulk replay, and 
 - Replace each key while a node is cut off, frozen, starting or joining. After any 200, try the old key everywhere, status included.
 - Edit keys in `cluster.json`, and kill `up` at any moment.
 
+A model tester ran these on three or four real nodes of commit 9d097223, and broke nothing.
+
+| What was run | What was seen |
+|---|---|
+| With 1,500 orders of one customer waiting, a limit of 600, a split to 12 shards, and eight kills or freezes | No 202 among 8,200 tries |
+| Four changes of the limit with a node down, a raise to 2,500 under faults, and a lowering to 500 with two nodes killed at once | The backlog stopped at 2,500, and no order was accepted after the lowering. In the drain, the backlog was at most 477 after a 202 |
+| A restore in which the lenders' backups ended before their loans, and then an outage | Orders were accepted within 2 s of `recover`. They stopped at 815, when the 1,148 parked orders began to count toward the limit of 1,200 |
+| 170 s of repeated UUIDv7s that lasted 7 s, with kills, freezes, a split, refunds, erasures and an archive that was away | None of 3,219 keys had two orders, and no new key with an old date was refused |
+| 14 replacements of a key while a node was killed, frozen or starting | All of 44,000 answers to a confirmed old key were 401 |
+| Six edits of both keys, with `up` killed after 0.4 to 8 s | The next `up` gave every node the new keys, and none took the old ones |
+
+Not run: clock steps, a partial recovery, a cut network, and a customer with tens of thousands of archived orders.
+
 ## The health report
 
 Poll `GET /v1/health` each second beside a sale, and look for `"status": "ok"` while any order, refund or note is not moving, or for a finding in a healthy cluster. Try faults with `match` or a small `share`, one region only, one node's network to a provider, an adapter that answers 200 with well-formed nonsense, a proxy that answers 404, a leader change in the middle of a fault, a split, a restore, a hung disk, and a backup or archive store that hangs without failing. Compare `/metrics` of all nodes with the report. Renew a provider's certificate without closing connections. Run `larkspur status --check` beside nodes of 0.5.0.

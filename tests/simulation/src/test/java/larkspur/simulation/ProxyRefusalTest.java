@@ -100,11 +100,13 @@ class ProxyRefusalTest {
         });
     }
 
-    /** Each 429 then costs a look-up, which the gate must count. */
-    @Test
-    void aFragileProviderThatNeverNamesTheKeySurvivesItsReturn() {
+    /** Each 429 then costs a look-up, which the gate must count, and must not take for a sign that the order is singled out. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 9})
+    void aFragileProviderThatNeverNamesTheKeySurvivesItsReturn(long seed) {
         int orders = 10 * Shop.ORDERS_A_SECOND;
-        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), orders + 1), new TerseAdapter(), shop -> {
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), orders + 1);
+        Shop.run(seed, plan, new TerseAdapter(), shop -> {
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
             shop.sell(10);
             shop.idle(20);

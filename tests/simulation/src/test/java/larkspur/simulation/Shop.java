@@ -63,7 +63,7 @@ final class Shop {
         run(1, plan, plant, script);
     }
 
-    private static void run(long seed, Plan plan, Plant plant, Consumer<Shop> script) {
+    static void run(long seed, Plan plan, Plant plant, Consumer<Shop> script) {
         SeedsTest.assertPassed(Run.of(seed, plan, plant, world -> {
             Shop shop = new Shop(world);
             shop.awaitNodes();

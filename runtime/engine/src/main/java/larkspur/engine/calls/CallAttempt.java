@@ -258,6 +258,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         } else if (!lookedUp) {
             task.call = task.call.withDoubt(true);
         }
+        if (lookedUp && answer instanceof Provider.Throttled) {
+            permit.lookUpWasThrottled();
+        }
         Outcome outcome = outcomeOf(answer, lookedUp);
         Result result = outcome instanceof Outcome.Failed ? Result.FAILED : Provider.resultOf(answer);
         if (result == Result.FAILED && store.hasStalledSince(startMillis)) {

@@ -262,6 +262,7 @@ public final class AdaptiveGate implements Gate {
             private final long slot;
             private int requests = 1;
             private boolean finished;
+            private boolean throttledAsLookUp;
             private OutageDetector.@Nullable Watch watch;
             private boolean sample;
             private long sentAt;
@@ -307,6 +308,11 @@ public final class AdaptiveGate implements Gate {
             }
 
             @Override
+            public void lookUpWasThrottled() {
+                throttledAsLookUp = true;
+            }
+
+            @Override
             public void countLookup() {
                 requests++;
                 pace.rate(clock.getAsLong()).spendAgain(slot);
@@ -325,7 +331,8 @@ public final class AdaptiveGate implements Gate {
                 scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
                 if (reported == Result.THROTTLED) {
-                    throttling.throttled(throttles, now);
+                    // A look-up names no card or item, so its 429 is no sign that the order is singled out.
+                    throttling.throttled(throttledAsLookUp ? 0 : throttles, now);
                 }
                 Result result = reported == Result.THROTTLED && singlesOut(throttles + 1) ? Result.FAILED : reported;
                 retries.settle(lane, result);

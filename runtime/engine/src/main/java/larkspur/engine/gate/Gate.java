@@ -125,6 +125,9 @@ public interface Gate {
         /** The first request is leaving. Until now the wait was for this node's own commit, which says nothing of the provider. */
         void sent();
 
+        /** The provider has answered 429 to the look-up, and not to the call itself. */
+        default void lookUpWasThrottled() {}
+
         /** Counts one more request toward the provider's capacity: the look-up. */
         void countLookup();
 

@@ -29,6 +29,9 @@ final class OutageDetector {
     /** As an outage begins only slow answers are left. Learning from every one, patience would outgrow the silence. */
     private static final long SAMPLE_NANOS = 10_000_000;
 
+    /** A provider that stays slow raises the next false alarm after about one latency. */
+    private static final int FALSE_ALARM_COUNTS_LATENCIES = 3;
+
     private static final long NOT_SILENT = -1;
 
     /** One answer speaks for all the calls of its watch, so they must be too few to hide a run. */
@@ -62,6 +65,7 @@ final class OutageDetector {
     /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
     private double patienceNanos = 500e6;
 
+    private long falseAlarmCountsUntil;
     private long nextSampleAt;
     private long judgedCalls;
     private long judgedFirsts;
@@ -160,12 +164,22 @@ final class OutageDetector {
             ended = now - silentSince;
             silentSince = NOT_SILENT;
             if (!probe) {
-                // A false alarm: the provider has become slow, and small steps would take too long to learn it.
-                patienceNanos = Math.max(patienceNanos, 2.0 * latency - patienceNanos);
+                learnFromFalseAlarm(latency, now);
             }
         }
         patienceNanos = Math.clamp(patienceNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
         return ended;
+    }
+
+    /**
+     * One false alarm may be chance, or an old call's answer just as an outage begins, which more patience would make the gate notice
+     * late. A second shows that the provider has become slow, and small steps would take too long to learn that.
+     */
+    private void learnFromFalseAlarm(long latency, long now) {
+        if (now < falseAlarmCountsUntil) {
+            patienceNanos = Math.max(patienceNanos, 2.0 * latency - patienceNanos);
+        }
+        falseAlarmCountsUntil = now + FALSE_ALARM_COUNTS_LATENCIES * latency;
     }
 
     boolean canBeExcused() {

@@ -1,0 +1,50 @@
+package larkspur.engine.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import larkspur.engine.gate.Gate.Lane;
+import larkspur.engine.gate.OutageDetector.Watch;
+import org.junit.jupiter.api.Test;
+
+/** The detector begins with a patience of 500 ms. */
+class OutageDetectorTest {
+    private static final long MILLI = 1_000_000;
+
+    private final OutageDetector detector = new OutageDetector(_ -> false, _ -> {});
+
+    @Test
+    void oneFalseAlarmDoesNotDelayTheNoticeOfAnOutage() {
+        raiseFalseAlarm(0);
+
+        sendRun(1000);
+
+        assertThat(detector.holds(Lane.FIRST, 1520 * MILLI)).isTrue();
+    }
+
+    @Test
+    void aSecondFalseAlarmTeachesThatTheProviderIsSlow() {
+        raiseFalseAlarm(0);
+        raiseFalseAlarm(1000);
+
+        sendRun(2000);
+
+        assertThat(detector.holds(Lane.FIRST, 2900 * MILLI)).isFalse();
+    }
+
+    /** The run's last call is answered after 800 ms. */
+    private void raiseFalseAlarm(long fromMillis) {
+        Watch last = sendRun(fromMillis).getLast();
+        long sentAt = (fromMillis + OutageDetector.RUN - 1) * MILLI;
+        assertThat(detector.holds(Lane.FIRST, sentAt + 790 * MILLI)).isTrue();
+        assertThat(detector.answered(last, sentAt, false, false, sentAt + 800 * MILLI))
+                .isPositive();
+    }
+
+    private List<Watch> sendRun(long fromMillis) {
+        return LongStream.range(fromMillis, fromMillis + OutageDetector.RUN)
+                .mapToObj(millis -> detector.watch(Lane.FIRST, millis * MILLI))
+                .toList();
+    }
+}
