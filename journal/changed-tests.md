@@ -674,6 +674,7 @@ A second reader, a model that wrote none of this, has checked these allowances a
 | `AcrossRestores` leaves out a twin's answers, and the counts in seeds that begin at version 5 | The first is needed, since the cluster never knew those answers. The second is wider than needed, because it also covers a recovery after the raise. The other seeds judge that case |
 
 At cluster version 5 no count reads null, so `verify` can't tell there whether a charge after a recovery had a replay.
+Another reader has checked the rule that holds each answer against the calls of its own timeline. It flags all that the former rule did, since an order's last reading is one of those answers.
 
 ### The lease
 

@@ -4,23 +4,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
-import larkspur.events.v1.Refund;
-import larkspur.intake.changes.Refunds;
-import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.KeySearches;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.requests.OrderChange;
 import larkspur.intake.storefront.OrderSearches;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.storefront.Storefront;
-import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Restore;
-import larkspur.intake.v1.Status;
-import larkspur.intake.v1.Verb;
 
 /** Completes a reply that came with a lookup. An archived order is final and has no dead letter, and changes only by coming back to the nodes. */
 public final class Recalled {
@@ -30,14 +25,11 @@ public final class Recalled {
     public static String customerOf(Request request) {
         return switch (request.getKindCase()) {
             case PLACE -> request.getPlace().getCustomer();
-            case REPLAY -> request.getReplay().getCustomer();
-            case CANCEL -> request.getCancel().getCustomer();
-            case DISMISS -> request.getDismiss().getCustomer();
-            case REFUND -> request.getRefund().getOrder().getCustomer();
-            case ADD_SHIPMENT -> request.getAddShipment().getOrder().getCustomer();
-            case RETURNED_REFUND -> request.getReturnedRefund().getOrder().getCustomer();
             case ERASE -> request.getErase().getCustomer();
-            default -> Storefront.readerOf(request);
+            default ->
+                OrderChange.of(request)
+                        .map(change -> change.order().getCustomer())
+                        .orElseGet(() -> Storefront.readerOf(request));
         };
     }
 
@@ -105,37 +97,13 @@ public final class Recalled {
                     .build();
         }
         Order order = StoredOrder.view(found.getFirst(), reply.getLookup().getVersionRange());
-        Reply.Builder whole;
-        if (request.hasPlace()) {
-            whole = Storefront.repeat(request.getPlace(), order);
-        } else if (request.hasRefund()) {
-            whole = order.getCharge() == Charge.CHARGED
-                    ? recall(reply, found.getFirst())
-                    : Storefront.refuse(Refusal.NOT_CHARGED);
-        } else if (request.hasReturnedRefund()) {
-            whole = Refunds.find(
-                            order.getRefundsList(), request.getReturnedRefund().getId())
-                    .map(refund -> refund.getStatus() == Refund.Status.REFUNDED
-                            ? recall(reply, found.getFirst())
-                            : Reply.newBuilder().setRefund(refund))
-                    .orElseGet(() -> Storefront.refuse(Refusal.NOT_FOUND));
-        } else if (request.hasAddShipment()) {
-            whole = order.getStatus() == Status.CONFIRMED
-                    ? recall(reply, found.getFirst())
-                    : Storefront.refuse(Refusal.NOT_CONFIRMED);
-        } else if (reply.getRepeated()) {
-            Verb verb = request.hasCancel() ? Verb.CANCEL : request.hasDismiss() ? Verb.DISMISS : Verb.REPLAY;
-            whole = Wishes.outcome(verb, order).setRepeated(true);
-        } else if (request.hasCancel() && order.getStatus() != Status.CANCELLED) {
-            whole = Storefront.refuse(Refusal.NOT_CANCELLABLE);
-        } else if (!request.getPaymentToken().isEmpty()) {
-            whole = Storefront.refuse(Refusal.CAPTURE_NOT_FAILED);
-        } else if (request.hasDismiss()) {
-            whole = Storefront.refuse(Refusal.NOT_DISMISSIBLE);
-        } else {
-            whole = Reply.newBuilder().setOrder(order);
-        }
-        return whole.build();
+        return OrderChange.of(request)
+                .map(change -> change.answerArchived(order, reply.getRepeated())
+                        .orElseGet(() -> recall(reply, found.getFirst())))
+                .orElseGet(() -> request.hasPlace()
+                        ? Storefront.repeat(request.getPlace(), order)
+                        : Reply.newBuilder().setOrder(order))
+                .build();
     }
 
     private static Reply.Builder recall(Reply reply, Copy order) {

@@ -7,6 +7,7 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Actions;
 import larkspur.intake.v1.Job;
+import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -45,19 +46,12 @@ public final class ActionLog {
     }
 
     /** Records a refund or shipment that an operator has just added, and returns the reply to it. */
-    public static Reply.Builder recording(Transaction tx, Request request, Reply.Builder reply) {
+    public static Reply.Builder recording(
+            Transaction tx, Request request, Verb verb, OrderName order, Reply.Builder reply) {
         // One that is accepted always begins by waiting for its note.
         boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
         if (isNew && request.getByOperator()) {
-            record(
-                    tx,
-                    request.hasRefund()
-                            ? Action.newBuilder()
-                                    .setVerb(Verb.REFUND)
-                                    .setOrder(request.getRefund().getOrder())
-                            : Action.newBuilder()
-                                    .setVerb(Verb.SHIP)
-                                    .setOrder(request.getAddShipment().getOrder()));
+            record(tx, Action.newBuilder().setVerb(verb).setOrder(order));
         }
         return reply;
     }

@@ -1,0 +1,67 @@
+package larkspur.intake.requests;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Verb;
+import larkspur.spi.Transaction;
+
+/** A request that changes one order. Its class says all that routing, the archive and the fence of refusals need to know of its kind. */
+public interface OrderChange {
+    /** Empty for a request of any other kind. */
+    static Optional<OrderChange> of(Request request) {
+        return Optional.ofNullable(
+                switch (request.getKindCase()) {
+                    case REPLAY -> new ActionRequest(request, Verb.REPLAY, request.getReplay());
+                    case CANCEL -> new ActionRequest(request, Verb.CANCEL, request.getCancel());
+                    case DISMISS -> new ActionRequest(request, Verb.DISMISS, request.getDismiss());
+                    case REFUND -> new RefundRequest(request);
+                    case ADD_SHIPMENT -> new ShipmentRequest(request);
+                    case RETURNED_REFUND -> new ReturnedRefundRequest(request);
+                    default -> null;
+                });
+    }
+
+    OrderName order();
+
+    /** Tells its tries from the order's other changes of this kind. Requests without one are all separate. Refusals are stored under it. */
+    default Optional<String> key() {
+        return Optional.empty();
+    }
+
+    /** The fencing token that the caller sent. */
+    default OptionalLong token() {
+        return OptionalLong.empty();
+    }
+
+    Reply.Builder answer(Transaction tx);
+
+    /**
+     * The answer if the order has been archived. Empty if the order must first come back to the nodes.
+     *
+     * @param repeated what {@link #answer} said of the request's key
+     */
+    Optional<Reply.Builder> answerArchived(Order order, boolean repeated);
+
+    /** See {@link larkspur.spi.RequestHandler#isWrite}. */
+    default boolean isWrite() {
+        return true;
+    }
+
+    /** See {@link larkspur.spi.RequestHandler#isRepeatable}. */
+    default boolean isRepeatable() {
+        return true;
+    }
+
+    /** See {@link larkspur.spi.RequestHandler#awaitsBackup}. */
+    default boolean awaitsBackup() {
+        return true;
+    }
+
+    static OptionalLong given(boolean present, long token) {
+        return present ? OptionalLong.of(token) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,45 @@
+package larkspur.intake.requests;
+
+import java.util.Optional;
+import larkspur.events.v1.Refund;
+import larkspur.intake.changes.Refunds;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.spi.Transaction;
+
+/** Passes on the provider's word that a bank has sent a refund back. A node asks again until it is heard. */
+record ReturnedRefundRequest(Request request) implements OrderChange {
+    @Override
+    public OrderName order() {
+        return request.getReturnedRefund().getOrder();
+    }
+
+    @Override
+    public Reply.Builder answer(Transaction tx) {
+        return Refunds.returned(tx, request.getReturnedRefund());
+    }
+
+    @Override
+    public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
+        Optional<Refund> refund = Refunds.find(
+                archived.getRefundsList(), request.getReturnedRefund().getId());
+        return refund.isEmpty()
+                ? Optional.of(Storefront.refuse(Refusal.NOT_FOUND))
+                : refund.filter(found -> found.getStatus() != Refund.Status.REFUNDED)
+                        .map(Reply.newBuilder()::setRefund);
+    }
+
+    @Override
+    public boolean isWrite() {
+        return false;
+    }
+
+    @Override
+    public boolean awaitsBackup() {
+        return false;
+    }
+}

@@ -1,0 +1,49 @@
+package larkspur.intake.requests;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import larkspur.intake.changes.Shipments;
+import larkspur.intake.operator.ActionLog;
+import larkspur.intake.recovery.UnlistedChanges;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+import larkspur.spi.Transaction;
+
+/** Reports a parcel. */
+record ShipmentRequest(Request request) implements OrderChange {
+    @Override
+    public OrderName order() {
+        return request.getAddShipment().getOrder();
+    }
+
+    @Override
+    public Optional<String> key() {
+        return Optional.of(Long.toString(request.getAddShipment().getShipment().getKeyDigest()));
+    }
+
+    @Override
+    public OptionalLong token() {
+        return OrderChange.given(
+                request.getAddShipment().hasFencingToken(),
+                request.getAddShipment().getFencingToken());
+    }
+
+    @Override
+    public Reply.Builder answer(Transaction tx) {
+        UnlistedChanges.askBeforeChange(tx, order());
+        return ActionLog.recording(tx, request, Verb.SHIP, order(), Shipments.answer(tx, request));
+    }
+
+    @Override
+    public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
+        return archived.getStatus() == Status.CONFIRMED
+                ? Optional.empty()
+                : Optional.of(Storefront.refuse(Refusal.NOT_CONFIRMED));
+    }
+}
