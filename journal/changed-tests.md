@@ -750,3 +750,9 @@ A second reader traced these. Two of them had hidden a fault of the gate.
 | `Sale` begins once the founders have agreed | **The wait is right, but it hid a bug.** `/readyz` waits for the same agreement, and without the wait the first order of `partialTroubleDelays…` takes 390 ms at a node that is not ready. The 285 calls had another cause, which the new draws only dodged: [one false alarm](gate.md#two-faults-that-one-seed-hid) made the gate notice the outage late. That is fixed. With the old start, that run's first second now has 153 calls where it had 214 |
 | `ProxyRefusalTest`'s fragile provider passed again | **The system was at fault.** Seed 9 of the first 24 collapsed the provider. [It is fixed](gate.md#two-faults-that-one-seed-hid), and the test now plays that seed beside its own |
 | `CutLinkTest` and `FullDiskTest` try several seeds in an expected failure | Accepted. Each fails if any seed shows the bug, so a fix must pass all of them, with the same limits |
+
+### Keys at a start
+
+- `LiveSettingsTest.aKeyIsReplacedAtOnceButAnsweredOnlyWhenAProviderHasItsMark` became two tests of `SettingsWatchTest`. They demand every adapter for a key, and one for another setting, where it demanded one and none.
+- `RegionChangeTest.anAdapterThatReplacesAnUnreachableOneTellsALaterRestoreOfIt` gave up both providers at once, which is now refused. It gives up payment alone, and asserts the same.
+- The plant `AbsentWitnesses`, which lets an old copy serve with both providers down so that the defences behind the lease are tested, now also answers the question for the settings' marks. Its tests are unchanged.

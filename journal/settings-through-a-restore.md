@@ -18,8 +18,34 @@ Our first version named the marks after the cluster's id, and recovery found non
 The second stopped only `recover`, and left the old operator key good for everything else. So each node also asks as it starts, and refuses a key whose mark has a later revision.
 On real processes the old key still got 200 for 5 s, because the node had asked before its route to the providers was open. It now asks when that opens, and on restored data takes no key until then.
 
-A change of a key is answered only once one adapter has its mark. Other settings are answered without, since an operator must be able to raise a limit while both providers are down. The node keeps trying until every region has the mark, so such a change is unmarked only if that node stops first.
-A node whose adapters are all silent takes its restored keys until one answers. Refusing them would lock the operator out after every power cut in an outage.
+### The third version: writes and reads that must meet
+
+The second version answered a change of a key once one adapter had its mark, and other changes with none. A node whose adapters were all silent took its keys. We had feared to lock the operator out after a power cut in an outage.
+Reading it again showed seven ways for an old value to pass:
+
+- No adapter answers the restored node.
+- One answers, but it is the one that was down at the change.
+- A node with an empty disk asked nobody, and took the keys of its restored peers.
+- Folders that were put back without `restore` took keys while their first question was under way.
+- A change that ended in `keys_unconfirmed` was never marked.
+- A restore takes the revision back, so folders from before that restore found the next mark older than themselves.
+- An adapter that was added later never got the earlier marks.
+
+Most are one fault: the regions that a change writes need not include one that a reader asks.
+
+| Rule for keys | Cost |
+|---|---|
+| Write one, read all | A power cut in an outage of payment closes the shop, which [the lease](lease.md) was built to avoid |
+| Record absent regions in the map, as a shard does | Needs the lease's whole argument again, for a command that is run a few times a year |
+| **Write all, read one** | Chosen. A change of a key in an outage takes effect, but must be repeated afterwards to succeed |
+
+Other settings are written to one region, since `recover` reads all, and a limit must be raised in an outage of payment. With no adapter up the change is in effect, and its answer is 503 `change_unrecorded`.
+Old folders of an idle cluster pass the lease and need no `recover`, so a node also reports such a setting as `setting_outdated` when a region shows it.
+
+Every node now waits at every start, because it can't know that its folder is old. The lock-out costs no order, since a cold shard waits for an adapter anyway. The operator keeps `/readyz`, the metrics and the cluster's secret, which can mend an address.
+Two cases need no adapter. A node that saw the founders agree on a new cluster has keys that nobody can have replaced. And a peer that has passed the check vouches for a node whose settings are as late as its own, so a rolling restart works with both providers down. A node of 0.5.0 vouches for nobody.
+
+A mark's revision now rises with every new value, and a recovery copies the marks to the regions that lack them. A mark with a lower revision than the node's is still excused, unless the folder is known to be restored. Otherwise a key that was changed under 0.5.0, which leaves no marks, would close the shop at the upgrade.
 
 **Cost.** Two requests to each region for a change, and one for each start of a node. An order pays nothing.
 

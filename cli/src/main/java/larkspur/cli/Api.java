@@ -117,9 +117,12 @@ final class Api {
                             .header(FENCING_TOKEN, "0");
                     var answer = send(request);
                     // A repeat could only fail, if the request has replaced the key that it came with.
-                    if (answer.statusCode() == 503
-                            && json(answer).path("code").asString("").equals(KeysUnconfirmed.CODE)) {
-                        throw new KeysUnconfirmed(problem(answer));
+                    switch (answer.statusCode() == 503
+                            ? json(answer).path("code").asString("")
+                            : "") {
+                        case KeysUnconfirmed.CODE -> throw new KeysUnconfirmed(problem(answer));
+                        case "change_unrecorded" -> throw new Failure(problem(answer));
+                        default -> {}
                     }
                     if (isUndecided(answer) || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
                         answerLost.run();

@@ -39,7 +39,7 @@ final class NodeEndpoints {
         switch (result) {
             case Topology.Done _ -> call.respond(Json.response(202, ifDone));
             case Topology.Refused(String reason) -> call.fail(new Problem(409, "unsafe", reason));
-            case Topology.NoAnswer _, Topology.Unconfirmed _ ->
+            case Topology.NoAnswer _, Topology.Unconfirmed _, Topology.Unrecorded _ ->
                 call.fail(Problem.unavailable(
                         "The directory did not answer, and may have acted. Send the request again. If it stays silent, it lacks a majority:"
                                 + " start the nodes that are down, on an empty disk under the same URL if need be."));

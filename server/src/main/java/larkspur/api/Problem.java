@@ -180,6 +180,15 @@ final class Problem extends RuntimeException {
         };
     }
 
+    static Problem changeUnrecorded() {
+        return new Problem(
+                        503,
+                        "change_unrecorded",
+                        "The change is made and in effect, but a provider's adapter has no record of it yet, so a restore could undo it unnoticed."
+                                + " Send the request again when the adapters answer, with the new operator key if it has replaced that.")
+                .retryAfter(5, 30);
+    }
+
     static Problem keysUnconfirmed(List<Integer> nodes) {
         return new Problem(
                         503,

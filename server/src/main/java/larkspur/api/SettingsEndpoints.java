@@ -46,13 +46,11 @@ record SettingsEndpoints(Cluster cluster) {
                                     : Problem.invalid("body", "is refused: " + reason));
                 }
                 case Topology.Unconfirmed(List<Integer> nodes) -> call.fail(Problem.keysUnconfirmed(nodes));
+                case Topology.Unrecorded _ -> call.fail(Problem.changeUnrecorded());
                 case Topology.NoAnswer _ ->
                     call.fail(Problem.unavailable((texts.containsKey("backlog_limit")
                                     ? "The change may have been made, but the directory did not confirm it, or not every shard keeps to the new backlog_limit yet."
-                                    : texts.keySet().stream()
-                                                    .anyMatch(name -> name.matches("(storefront|operator|token)_key"))
-                                            ? "The change may have been made, but the directory did not confirm it, or no provider has a record of it yet, so that a restore could undo it."
-                                            : "The directory did not confirm the change, and may have made it.")
+                                    : "The directory did not confirm the change, and may have made it.")
                             + " Send the request again."));
             }
         };

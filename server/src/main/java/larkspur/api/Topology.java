@@ -73,4 +73,7 @@ public record Topology(long version, long era, List<Node> nodes, List<Group> gro
 
     /** The directory has made a change of keys, but these nodes were not seen to have it. */
     public record Unconfirmed(List<Integer> nodes) implements Result {}
+
+    /** The directory has made a change of settings, but too few providers have a record of it. */
+    public record Unrecorded() implements Result {}
 }

@@ -47,6 +47,7 @@ public enum Alarm {
     // Nodes.
     NODE_NOT_READY(WARNING, "runbook.md#replica-not-ready"),
     RELEASE_MISMATCH(WARNING, "runbook.md#replica-not-ready"),
+    SETTING_OUTDATED(CRITICAL, "restore.md#settings-and-keys"),
     NODE_STALLS(WARNING, "runbook.md#node-stalls"),
     SLOW_ACCEPTS(WARNING, "runbook.md#overload"),
     ORDERS_TURNED_AWAY(CRITICAL, "runbook.md#overload"),

@@ -16,11 +16,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.api.AcceptedKeys;
@@ -34,7 +32,6 @@ import larkspur.directory.Directory;
 import larkspur.directory.FounderAgreement;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
-import larkspur.engine.fence.Witness;
 import larkspur.feed.FeedSettings;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
@@ -73,16 +70,13 @@ public final class LiveSettings {
     private final Map<ClusterOption, String> disputed = new EnumMap<>(ClusterOption.class);
 
     private @Nullable KeyFreshness keyFreshness;
+    private @Nullable SettingsWatch watch;
     private Tuning tuning;
     /** Until then its map may be that of an old disk, so it checks no key. */
     private boolean caughtUp;
 
     /** Whether the feed was off when it caught up, and the directory has yet to confirm that. */
     private boolean doubtsFeedOff;
-
-    private boolean withholdsKeys;
-    /** By the region that says so, the keys that were replaced after this node's folder was written, with the values that it has. */
-    private final Map<Witness, Map<ClusterOption, String>> replaced = new LinkedHashMap<>();
 
     private long loggedNumber;
     private List<String> loggedDiffering = List.of();
@@ -119,6 +113,11 @@ public final class LiveSettings {
     void watchKeysWith(Reports reports, ShardProbe probe) {
         keyFreshness = new KeyFreshness(
                 own.id(), loop, directory, stores, reports, probe, () -> listeners.forEach(Runnable::run));
+    }
+
+    void checkAgainst(SettingsWatch witnesses) {
+        watch = witnesses;
+        witnesses.start();
     }
 
     Freshness freshness() {
@@ -208,6 +207,10 @@ public final class LiveSettings {
 
     /** Why this node can't tell yet that a key is not the cluster's. */
     Optional<String> doubt() {
+        return doubtOfOptions().or(requireNonNull(watch)::doubt);
+    }
+
+    private Optional<String> doubtOfOptions() {
         if (!directory.clusterMap().hasCluster()) {
             return directory.doubt();
         }
@@ -237,18 +240,6 @@ public final class LiveSettings {
                                     + " --old-cluster-secret. If that is lost, set them all again with `larkspur settings --use-cluster-secret`.")
                             .formatted(flagsOf(unreadable())));
         }
-        if (withholdsKeys) {
-            return Optional.of(
-                    "Node %d has restored data, and checks no key until it has asked the providers for later ones."
-                            .formatted(own.id()));
-        }
-        List<ClusterOption> outdated =
-                ClusterOption.API_KEYS.stream().filter(this::isReplaced).toList();
-        if (!outdated.isEmpty()) {
-            return Optional.of(
-                    "Node %d has an older %s than the providers have a record of, as after a restore. Set the latest with `larkspur settings --use-cluster-secret`."
-                            .formatted(own.id(), flagsOf(outdated)));
-        }
         return disputed.isEmpty()
                 ? ClusterOption.API_KEYS.stream()
                         .filter(option -> directory.isDisputedByMostFounders(option.flag))
@@ -262,26 +253,6 @@ public final class LiveSettings {
                                 .formatted(own.id(), flagsOf(disputed.keySet())));
     }
 
-    void withholdKeys(boolean withheld) {
-        if (withheld != withholdsKeys) {
-            withholdsKeys = withheld;
-            review();
-        }
-    }
-
-    /** Takes none of these keys, until they change or the region says otherwise. */
-    void distrust(Witness region, Set<ClusterOption> keys) {
-        Map<ClusterOption, String> values = keys.stream().collect(Collectors.toMap(key -> key, this::text));
-        if (!values.equals(replaced.getOrDefault(region, Map.of()))) {
-            replaced.put(region, values);
-            review();
-        }
-    }
-
-    private boolean isReplaced(ClusterOption key) {
-        return replaced.values().stream().anyMatch(values -> text(key).equals(values.get(key)));
-    }
-
     static String flagsOf(Collection<ClusterOption> options) {
         return options.stream().map(option -> option.flag).collect(Collectors.joining(", "));
     }
@@ -290,7 +261,8 @@ public final class LiveSettings {
         report.setSettingsNumber(row().getNumber()).addAllDifferingOptions(differing());
     }
 
-    private void review() {
+    /** Reads the settings again, and tells the listeners. */
+    void review() {
         tuning = read();
         if (!caughtUp && directory.hasCaughtUp()) {
             caughtUp = true;
@@ -318,7 +290,7 @@ public final class LiveSettings {
             unknown.stream().filter(own.given()::contains).forEach(option -> disputed.put(option, text(option)));
         }
         if (!disputed.isEmpty() || !unreadable().isEmpty()) {
-            doubt().ifPresent(LOG::error);
+            doubtOfOptions().ifPresent(LOG::error);
         }
     }
 
@@ -376,7 +348,8 @@ public final class LiveSettings {
     }
 
     private List<String> accepted(ClusterOption option) {
-        List<String> clusters = withholdsKeys || isReplaced(option) ? List.of() : ClusterOption.keysIn(text(option));
+        List<String> clusters =
+                requireNonNull(watch).vouchesFor(option) ? ClusterOption.keysIn(text(option)) : List.of();
         if (disputed.containsKey(option)) {
             return clusters.stream()
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)

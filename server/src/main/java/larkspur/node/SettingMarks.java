@@ -7,15 +7,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.backup.Restore;
 import larkspur.directory.ClusterMap;
@@ -53,7 +49,10 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
         return !FormerBackup.OPTIONS.contains(option) && !ClusterOption.PROVIDER_LISTS.contains(option);
     }
 
-    /** Marks these settings' present values at every region, for as long as that takes. It says after the first round whether any region has them. */
+    /**
+     * Marks these settings' present values at every region, for as long as that takes. It says after the first round whether enough regions
+     * have them. A recovery reads all regions, so one is enough for most settings. A starting node may reach only one, so keys need all.
+     */
     void mark(Set<ClusterOption> changed, Consumer<Boolean> then) {
         List<ClusterOption> options =
                 changed.stream().filter(SettingMarks::isRestored).sorted().toList();
@@ -61,13 +60,16 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
             then.accept(true);
             return;
         }
+        int needed = Collections.disjoint(options, ClusterOption.API_KEYS) ? 1 : regions.size();
         List<Boolean> outcomes = new ArrayList<>();
         for (Witness region : regions) {
             keepMarking(region, options, marked -> {
-                boolean answered = outcomes.contains(true);
                 outcomes.add(marked);
-                if (!answered && (marked || outcomes.size() == regions.size())) {
-                    then.accept(marked);
+                int have = Collections.frequency(outcomes, true);
+                if (marked && have == needed) {
+                    then.accept(true);
+                } else if (outcomes.size() == regions.size() && have < needed) {
+                    then.accept(false);
                 }
             });
         }
@@ -103,8 +105,13 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
         List<Boolean> installed = new ArrayList<>();
         for (ClusterOption option : options) {
             Optional<Fence> former = markOf(option, marks);
-            Fence mark =
-                    new Fence(live.revisionOf(option), former.map(Fence::starts).orElse(0) + 1, digestOf(option));
+            // A restore takes the revision back, and folders from before that restore must still find this mark the
+            // later one.
+            int revision = Math.max(
+                    live.revisionOf(option),
+                    former.map(held -> held.timeline() + (held.random() == digestOf(option) ? 0 : 1))
+                            .orElse(0));
+            Fence mark = new Fence(revision, former.map(Fence::starts).orElse(0) + 1, digestOf(option));
             region.install(
                     new Witness.Installation(
                             callerOf(option),
@@ -122,82 +129,88 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
     }
 
     /**
-     * Names the settings whose mark differs at any region. A region that has missed a change may so name a setting that is
-     * up to date, which costs the operator one command.
+     * Names the settings whose mark differs at any region. A region that has missed a change may so name a setting that is up to date, which
+     * costs the operator one command. If there is none, it first gives the marks to regions that are new or have lost their fences.
      */
     void findOutdated(Consumer<OutsideRecords.Answer<String>> then) {
-        findOutdated(0, EnumSet.noneOf(ClusterOption.class), then);
+        readAll(new ArrayList<>(), then);
     }
 
-    private void findOutdated(int region, Set<ClusterOption> found, Consumer<OutsideRecords.Answer<String>> then) {
-        if (region == regions.size()) {
-            then.accept(new OutsideRecords.Found<>(
-                    found.stream().map(SettingMarks::nameOf).toList()));
+    private void readAll(List<List<CallerFence>> held, Consumer<OutsideRecords.Answer<String>> then) {
+        if (held.size() < regions.size()) {
+            regions.get(held.size()).fences(prefix(), answer -> {
+                switch (answer) {
+                    case Witness.Fences marks -> {
+                        held.add(marks.fences());
+                        readAll(held, then);
+                    }
+                    case Witness.Failed(String error) ->
+                        then.accept(new OutsideRecords.Failed<>(
+                                "a provider does not say which settings were changed: " + error));
+                }
+            });
             return;
         }
-        regions.get(region).fences(prefix(), answer -> {
-            switch (answer) {
-                case Witness.Fences marks -> {
-                    Stream.of(ClusterOption.values())
-                            .filter(option -> markOf(option, marks.fences())
-                                    .filter(mark -> mark.random() != digestOf(option))
-                                    .isPresent())
-                            .forEach(found::add);
-                    findOutdated(region + 1, found, then);
-                }
-                case Witness.Failed(String error) ->
-                    then.accept(new OutsideRecords.Failed<>(
-                            "a provider does not say which settings were changed: " + error));
-            }
-        });
+        List<String> outdated = Stream.of(ClusterOption.values())
+                .filter(option ->
+                        held.stream().anyMatch(marks -> differing(option, marks).isPresent()))
+                .map(SettingMarks::nameOf)
+                .toList();
+        if (outdated.isEmpty()) {
+            fillIn(0, held, then);
+        } else {
+            then.accept(new OutsideRecords.Found<>(outdated));
+        }
+    }
+
+    private void fillIn(int region, List<List<CallerFence>> held, Consumer<OutsideRecords.Answer<String>> then) {
+        if (region == regions.size()) {
+            then.accept(new OutsideRecords.Found<>(List.of()));
+            return;
+        }
+        List<CallerFence> anywhere = held.stream().flatMap(List::stream).toList();
+        Optional<CallerFence> lacking = anywhere.stream()
+                .filter(mark ->
+                        held.get(region).stream().noneMatch(own -> own.caller().equals(mark.caller())))
+                .findFirst();
+        if (lacking.isEmpty()) {
+            fillIn(region + 1, held, then);
+            return;
+        }
+        CallerFence mark = lacking.get();
+        regions.get(region)
+                .install(
+                        new Witness.Installation(
+                                mark.caller(), mark.fence(), List.of(), true, Optional.of(Position.HIGHEST)),
+                        answer -> {
+                            if (answer instanceof Witness.Failed(String error)) {
+                                then.accept(new OutsideRecords.Failed<>(
+                                        "a provider takes no record of the settings: " + error));
+                                return;
+                            }
+                            // A refusal means that another shard's recovery, or a change, has left a mark meanwhile.
+                            held.set(
+                                    region,
+                                    Stream.concat(held.get(region).stream(), Stream.of(mark))
+                                            .toList());
+                            fillIn(region, held, then);
+                        });
     }
 
     /**
-     * Call it at the node's start. Old folders may have a key that was replaced since, and the node then takes it from nobody. On folders
-     * that are known to be restored it takes no key until each region has answered or failed once.
-     *
-     * @param reachable whether the node sends anything to the providers yet
+     * The settings that these marks show a later value of. A mark with a lower revision has missed a change, such as one under release 0.5.0.
+     * The revisions of folders that are known to be restored may be of a history that was dropped, so they excuse nothing.
      */
-    void watchKeys(BooleanSupplier reachable) {
-        // A folder that knows no cluster has no old key either.
-        AtomicBoolean due = new AtomicBoolean(directory.clusterMap().hasCluster());
-        live.follow(() -> {
-            if (reachable.getAsBoolean() && due.getAndSet(false)) {
-                askEachRegion();
-            }
-        });
+    List<ClusterOption> laterIn(List<CallerFence> marks) {
+        return Stream.of(ClusterOption.values())
+                .filter(option -> differing(option, marks)
+                        .filter(mark -> directory.wasMarked() || mark.timeline() >= live.revisionOf(option))
+                        .isPresent())
+                .toList();
     }
 
-    private void askEachRegion() {
-        live.withholdKeys(
-                directory.wasMarked() || directory.clusterMap().settings().containsByName(Restore.LINEAGE_OF_SETTINGS));
-        AtomicInteger awaited = new AtomicInteger(regions.size());
-        regions.forEach(region -> watchKeys(region, () -> {
-            if (awaited.decrementAndGet() == 0) {
-                live.withholdKeys(false);
-            }
-        }));
-    }
-
-    /** It asks until the region has answered, and again for as long as that region knows of a later key. */
-    private void watchKeys(Witness region, Runnable afterFirstTry) {
-        region.fences(prefix(), answer -> {
-            boolean settled = false;
-            if (answer instanceof Witness.Fences marks) {
-                Set<ClusterOption> replaced = ClusterOption.API_KEYS.stream()
-                        .filter(option -> markOf(option, marks.fences())
-                                .filter(mark ->
-                                        mark.timeline() > live.revisionOf(option) && mark.random() != digestOf(option))
-                                .isPresent())
-                        .collect(Collectors.toSet());
-                live.distrust(region, replaced);
-                settled = replaced.isEmpty();
-            }
-            afterFirstTry.run();
-            if (!settled) {
-                loop.schedule(RETRY, () -> watchKeys(region, () -> {}));
-            }
-        });
+    private Optional<Fence> differing(ClusterOption option, List<CallerFence> marks) {
+        return markOf(option, marks).filter(mark -> mark.random() != digestOf(option));
     }
 
     private Optional<Fence> markOf(ClusterOption option, List<CallerFence> marks) {
@@ -207,7 +220,7 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
                 .findAny();
     }
 
-    private String prefix() {
+    String prefix() {
         return lineageOf(directory.clusterMap(), lineage) + "/settings/";
     }
 
@@ -215,7 +228,7 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
         return prefix() + nameOf(option);
     }
 
-    private static String nameOf(ClusterOption option) {
+    static String nameOf(ClusterOption option) {
         return option.flag.substring("--".length());
     }
 

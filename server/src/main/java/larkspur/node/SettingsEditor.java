@@ -20,7 +20,6 @@ import static larkspur.node.ClusterOption.TOKEN_KEY;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -144,28 +143,23 @@ record SettingsEditor(
             // A node that was cut off may learn only now that the caller's key has been replaced.
             boolean keyStands = asFounder || checkedAgainst.equals(live.text(ClusterOption.OPERATOR_KEY));
             if (current && keyStands && !live.awaitsFounder()) {
-                check(texts, asFounder, result -> markIfDone(texts.keySet(), result, then));
+                check(texts, asFounder, result -> markIfMade(texts.keySet(), result, then));
             } else {
                 then.accept(new Topology.NoAnswer());
             }
         });
     }
 
-    /** A replaced key must stay replaced through any restore, so that change is answered only once a provider has its mark. */
-    private void markIfDone(Set<String> names, Topology.Result result, Consumer<Topology.Result> then) {
-        if (!(result instanceof Topology.Done)) {
+    /** No restore may undo a change unnoticed, so a change succeeds only once the providers have its mark. */
+    private void markIfMade(Set<String> names, Topology.Result result, Consumer<Topology.Result> then) {
+        if (result instanceof Topology.Refused || result instanceof Topology.NoAnswer) {
             then.accept(result);
             return;
         }
         Set<ClusterOption> changed = Stream.of(ClusterOption.values())
                 .filter(option -> names.contains(named(option.flag)))
                 .collect(Collectors.toSet());
-        marks.mark(
-                changed,
-                marked -> then.accept(
-                        marked || Collections.disjoint(changed, ClusterOption.API_KEYS)
-                                ? result
-                                : new Topology.NoAnswer()));
+        marks.mark(changed, marked -> then.accept(marked ? result : new Topology.Unrecorded()));
     }
 
     private void check(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {

@@ -60,7 +60,8 @@ final class KeyedCluster {
     final Simulation simulation = new Simulation(1);
     ClusterSecret secret = ClusterSecret.of("secret");
 
-    final MarkKeeper marks = new MarkKeeper();
+    final MarkKeeper payment = new MarkKeeper();
+    final MarkKeeper warehouse = new MarkKeeper();
 
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
     private final int founders;
@@ -223,8 +224,6 @@ final class KeyedCluster {
         ClusterSettings settings = settings(keys.isEmpty() ? List.of(FIRST_KEY) : keys);
         clock = clock.minus(Duration.ofDays(1));
         InstantSource wallClock = InstantSource.fixed(clock);
-        HttpClient provider = (request, _, then) ->
-                marks.answer(request).ifPresent(answer -> process.loop().execute(() -> then.accept(answer)));
         Node node = Node.start(
                 Releases.CURRENT,
                 new NodeSettings(
@@ -240,7 +239,8 @@ final class KeyedCluster {
                         number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
                 stores,
                 cluster.disk(number),
-                (_, _, _) -> new ProviderConnector.Connection(provider),
+                (kind, _, _) -> new ProviderConnector.Connection(
+                        clientOf(kind == ProviderKind.PAYMENT ? payment : warehouse, process)),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, Runnable::run, Runnable::run),
                 KafkaSink::new,
@@ -255,6 +255,11 @@ final class KeyedCluster {
         node.settings().govern(api);
         nodes.put(number, node);
         apis.put(number, api);
+    }
+
+    private static HttpClient clientOf(MarkKeeper adapter, SimulatedProcess process) {
+        return (request, _, then) ->
+                adapter.answer(request).ifPresent(answer -> process.loop().execute(() -> then.accept(answer)));
     }
 
     private ClusterSettings settings(List<String> storefrontKeys) {

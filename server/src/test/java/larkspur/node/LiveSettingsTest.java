@@ -225,22 +225,6 @@ class LiveSettingsTest {
     }
 
     @Test
-    void aKeyIsReplacedAtOnceButAnsweredOnlyWhenAProviderHasItsMark() {
-        KeyedCluster cluster = new KeyedCluster(3);
-        cluster.marks.down = true;
-
-        assertThat(cluster.changeSettings(0, "{'storefront_key': '" + NEW + "'}")
-                        .status())
-                .isEqualTo(503);
-        cluster.run(1);
-        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
-        assertThat(cluster.changeSettings(0, "{'key_window': '9h'}").status()).isEqualTo(200);
-
-        cluster.marks.down = false;
-        cluster.setKeys(0, NEW);
-    }
-
-    @Test
     void aNodeThatIsCutOffRefusesAKeyThatIsReplacedMeanwhile() {
         KeyedCluster cluster = new KeyedCluster(3);
         for (int other : List.of(0, 1)) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import larkspur.api.Topology;
 import larkspur.engine.v1.StoredFence;
 import larkspur.load.v1.Exchange;
@@ -212,13 +213,7 @@ class RegionChangeTest {
             Backups.Copy copy = shop.world.backups.take();
             assertThat(AbilitiesTest.upgradeAndRaise(shop)).isEqualTo(new Topology.Done());
             List<Exchange> placed = finished(shop);
-            shop.world.fleet.closures().giveCause();
-            shop.cutPower(() -> shop.world.providers.list(1));
-            shop.world.recoveries.stayAway();
-            shop.post("/v1/recovery", "{\"forget_lost_orders\":true}");
-            shop.idle(10);
-            assertThat(shop.get("/v1/recovery").at("/shards/0/phase").asString())
-                    .isEqualTo("open");
+            assertThat(phaseAfterGivingUp(shop, () -> replaceOnlyPayment(shop))).isEqualTo("open");
             shop.world.recoveries.attend();
 
             assertStaysClosed(shop, copy);
@@ -227,6 +222,56 @@ class RegionChangeTest {
 
             assertChargedOnceAndRefundable(shop, placed);
         });
+    }
+
+    /** Neither old adapter would hear of the change, so a restore that lists only those two would charge the later orders again. */
+    @Test
+    void aRecoveryGivesUpOneProviderAtATimeSoThatTheOtherTellsALaterRestore() {
+        run(Layout.ONE_SHARD, 1, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+
+            assertThat(phaseAfterGivingUp(shop, () -> shop.world.providers.list(1)))
+                    .isEqualTo("needs_known_adapter");
+            assertThat(phaseAfterGivingUp(shop, () -> replaceOnlyPayment(shop))).isEqualTo("open");
+            assertThat(phaseAfterGivingUp(shop, () -> shop.world.providers.list(1)))
+                    .isEqualTo("open");
+            shop.world.recoveries.attend();
+            List<Exchange> placed = finished(shop);
+
+            shop.world.providers.list(0);
+            assertStaysClosed(shop, copy);
+            retire(shop, 0, 1);
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    @Test
+    void aRecoveryGivesNewAdaptersTheMarksOfTheSettings() {
+        run(Layout.ONE_SHARD, 1, shop -> {
+            shop.world.<JsonNode>insist(
+                    "a change",
+                    then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\":\"9h\"}", then));
+
+            retire(shop, 0, 1);
+
+            assertThat(shop.world.providers.fences(Provider.PAYMENT))
+                    .hasSize(2)
+                    .allSatisfy(fences -> assertThat(fences).contains("/settings/erase-within"));
+        });
+    }
+
+    private static void replaceOnlyPayment(Shop shop) {
+        shop.world.providers.list(1);
+        shop.world.providers.list(Provider.WAREHOUSE, Providers.addresses(Provider.WAREHOUSE, IntStream.of(0)));
+    }
+
+    private static String phaseAfterGivingUp(Shop shop, Runnable edit) {
+        shop.world.fleet.closures().giveCause();
+        shop.cutPower(edit);
+        shop.world.recoveries.stayAway();
+        shop.post("/v1/recovery", "{\"forget_lost_orders\":true}");
+        shop.idle(10);
+        return shop.get("/v1/recovery").at("/shards/0/phase").asString();
     }
 
     /** The plant hides the marks, which release 0.4.0 did not leave. */

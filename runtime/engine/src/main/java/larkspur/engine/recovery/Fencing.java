@@ -287,6 +287,13 @@ final class Fencing {
             // An open shard shows no stopped recovery, and this one can't make its calls.
             run.store.fence().close("an operator has begun its recovery");
             run.finish(Phase.NEEDS_FORGET_LOST_ORDERS, gap.get());
+        } else if (census(first).reachesNoKnownAdapter()) {
+            run.store.fence().close("an operator has begun its recovery");
+            run.finish(
+                    Phase.NEEDS_KNOWN_ADAPTER,
+                    ("payment-url and warehouse-url lead to none of its adapters, whose ids are %s. One must stay listed, since only it can"
+                                    + " tell a later restore of the others' successors, whose orders would otherwise be charged again")
+                            .formatted(String.join(" and ", census(first).unreachable())));
         } else if (lacksARegion(first) && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,

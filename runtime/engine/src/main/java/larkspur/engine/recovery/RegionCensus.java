@@ -27,6 +27,16 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
         return ids;
     }
 
+    /** Whether the list leads to none of the adapters that the shard's data names. None of them could then tell a later restore of their successors. */
+    boolean reachesNoKnownAdapter() {
+        Set<String> named = groups.stream()
+                .flatMap(group -> group.getAdaptersMap().values().stream())
+                .collect(Collectors.toSet());
+        return !named.isEmpty()
+                && groups.stream().allMatch(RecoveryReply::getNamesAdapters)
+                && surveys.stream().noneMatch(survey -> named.contains(survey.adapter()));
+    }
+
     /** Whether a region's number now leads to another adapter than the shard's data names. */
     boolean showsAReplacement() {
         return surveys.stream()

@@ -48,6 +48,7 @@ public final class ShardRecovery {
             Phase.NEEDS_FORGET_LOST_ORDERS,
             Phase.NEEDS_WHOLE_RESTORE,
             Phase.NEEDS_SETTINGS,
+            Phase.NEEDS_KNOWN_ADAPTER,
             Phase.NEEDS_ACCEPT_LOSS);
 
     private final ServiceStore store;
