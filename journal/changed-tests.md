@@ -617,6 +617,10 @@ The simulation no longer holds the cluster to [a split that only its twin grante
 - The expected failures for L2b and L16b became passing tests of the limits. Seeds of 32 billion are gone, since every seed dispatches.
 - Deleted with version 4: `CancellationTest.stockIsNotSentTheCancellationWhileItMayRunRelease040`, `SagaTest.aSubscriberIsSentNothingThatItsEarlierReleaseDidNotReactTo`, `UnwitnessedTest.aRecoveredOrderKeepsItsTimeAtClusterVersion4`.
 
+A second reader has compared these with 0.5.0's, and finds each as strict or stricter. The lists of calls are still exact, the two expected failures search more seeds, and `CheckProviderTest` demands more. Two changes leave a case out, and both rightly.
+`Backups.nodesOf` no longer leaves a joiner on its newer folder, which is a mixed restore and not the one that `OldStepTest` is about. `RenewalTest` no longer replays while the answer is 503, which decides nothing.
+One test that had not changed was too lax: `KeptJobsTest`'s race let an undo answer `nothing` for goods that had left. It no longer does.
+
 ### Providers' addresses
 
 - `RegionMovesTest` and `ListConfirmationTest` went with their classes. `ProviderAddressTest` and `ProviderAddressIT` have the cases of a new, swapped, silent or foreign address.

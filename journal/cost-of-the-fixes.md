@@ -38,3 +38,19 @@ These fixes put the key's digest on each reservation, compare each new stamp wit
 | Seconds that its cores waited for the host | 0, 0, 10 | 0, 0, 18 |
 
 The medians of CPU are equal, and every run accepted and settled all 431,246 orders.
+
+## The dispatch, leases and the health report
+
+The first fixes of 0.6.0 give each confirmed order a fifth call and three more transactions. They also have each node renew its leases and judge its health every second.
+`bench/cost --warm 60 --window 20 --load-cores 8-31 --verify` ran release 0.5.0 (c145361c) and 9d097223 in turn, on an otherwise idle AMD EPYC virtual machine that never waited a whole second for its host.
+
+| | c145361c | 9d097223 | Medians |
+|---|---|---|---|
+| CPU an order, in µs | 163.6, 153.2, 171.7 | 176.2, 172.2, 169.0 | 5% more |
+| Of which on the loops | 120.2, 118.5, 132.1 | 138.9, 135.4, 129.8 | 13% more |
+| Accept p99 in the window, in ms | 24.3, 20.9, 21.6 | 22.7, 22.9, 21.5 | |
+| Settling's p99 in the window, in ms | 114.7, 114.2, 116.7 | 120.8, 121.3, 119.3 | 6 ms more |
+
+So these fixes cost about 9 µs an order, and perhaps 15 on the loops, though the ranges of CPU overlap. They stay whatever they cost.
+Every run accepted and settled all 449,995 orders, held the limits in its window, and passed `verify`. The nodes started cold, and the compilers still took 20 to 24 µs in both builds.
+Over the whole of each run, with the cold start, the accept p99 was 305 to 393 ms before and 342 to 471 ms after.

@@ -48,8 +48,27 @@ The backend still prepares the booking at once, so that an undeliverable address
 
 ## What it costs an order
 
-One more call, which makes five, and two more events. By the code that is three more transactions, and a final order stays in its slot for one more commit and one more round trip to the warehouse. CPU and bytes were not measured.
+One more call, which makes five, and two more events. By the code that is three more transactions, and a final order stays in its slot for one more commit and one more round trip to the warehouse. [With the other fixes](cost-of-the-fixes.md#the-dispatch-leases-and-the-health-report) that is about 5% more CPU.
 The order's version rises once more. Parcels wait through an outage of payment. The time from acceptance to `confirmed` has no new step.
+
+## A second reader's runs
+
+A model that wrote none of this tried to break it at 9d097223. The clusters had three real nodes and took 60 orders a second. A script then matched every booking in the ledgers with its capture and its dispatches.
+
+| What was done | What happened |
+|---|---|
+| The warehouse simulator of 0.5.0 was put behind an idle cluster at version 6, and a sale began | No booking executed, and `status` named the adapter after 11 s. The 772 orders that reached it within the nodes' 30 s got a 400 and were stuck. After the upgrade and a replay, each of 2,244 paid orders had one dispatch |
+| The raise was asked for with that warehouse, with none, with a frozen one, and with six kinds of nonsense at `/v1/adapter` | Each was refused, with its cause |
+| The version was raised under `shop`, with lost, late and failed bookings and a killed node | 806 paid or free orders had shipped with their booking and got no dispatch. 1,392 awaited one and got one. `verify` passed |
+| A cluster was founded while orders arrived. Then each node was wiped in turn, and all were killed | 5,805 bookings, none with `ship_to`, each dispatched once after its capture |
+| `dispatch` was refused through `after-sales` with an archive, a split, the kill of all nodes and a restore. Then half of its answers were lost | Each of 1,983 confirmed orders had exactly one dispatch. `verify` passed |
+| Four charged orders were unbooked by hand, replayed in bulk, and two were dismissed. The backup went back to before the second dismissal | The letters came back after the replay. Both dismissals outlasted the restore, and the other two letters stayed |
+| 1,200 orders went through a library adapter with kept jobs, while 1,952 of its database's sessions were ended. Half raced an `unbook` against the `dispatch` | No order shipped twice. **But 41 of 600 undos answered `nothing` for goods that had left** |
+
+The last is fixed. A dispatch deletes the job before its verdict is stored, and an undo that came between the two took the missing job for a cancelled one. It now looks for a dispatch after it has missed the job, and waits for that one's end.
+The same run then gave no such answer. Nodes never unbook a charged order, so only an operator's own request could have met this. The adapter's process was not killed, and ended sessions stood in for that.
+
+Two things concern only the simulator of 0.5.0. It can't open a ledger in which a dispatch has executed. And it records no address for a booking that it turns down, so `verify` reported those 772 under P19 and nothing else.
 
 ## What is left
 

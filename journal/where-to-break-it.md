@@ -4,12 +4,7 @@ Nobody but its author has tried any of these fixes on real processes yet. These 
 
 ## The dispatch and the abilities
 
-- Put the warehouse simulator of 0.5.0 behind a running cluster at version 6. No `book` may execute. Orders wait or get stuck, and `status` names the adapter within 30 s.
-- Raise the version with one region old, silent or answering nonsense at `/v1/adapter`. Raise it under load, and look for a booking with `dispatch_to` that never gets its dispatch, or one with `ship_to` that gets one.
-- Found a cluster while orders already arrive, or wipe a node, and look for `ship_to` in the ledger.
-- Refuse `dispatch`, and then refund, add shipments, erase, archive, split, kill all nodes and restore. Each paid order needs exactly one dispatch.
-- Unbook a charged order by hand, under a caller `check-provider/…`. Then replay in bulk, dismiss and restore.
-- Kill a library adapter with kept jobs between any two statements, restore its database, and race `unbook` against `dispatch`.
+[A second reader has tried these](dispatch.md#a-second-readers-runs), and found one wrong answer of the adapter library, which is fixed. Untried are a raise with several regions of which one is old, and a restore of a library adapter's database under load.
 
 ## Providers' addresses
 

@@ -6,6 +6,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The bookings that {@link KeptJobs} has yet to pass on, by their keys. A row has an address, so it is deleted as soon as it can be. */
 record JobTable(Database database) {
+    /** An order's dispatches that have executed or may yet. */
+    private static final String DISPATCHES = """
+            SELECT FROM keys WHERE order_id = ? AND operation = 'dispatch'
+                AND (state IN ('sent', 'settling', 'closing') OR verdict ->> 'result' = 'dispatched')""";
+
     void put(Call booking) {
         run(
                 "INSERT INTO jobs VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET order_id = excluded.order_id, body = excluded.body",
@@ -31,14 +36,18 @@ record JobTable(Database database) {
     boolean cancel(String order, String key) {
         return database.transact(tx -> {
             Standing.lockOrder(tx, order);
-            boolean undispatched = tx.query("""
-                            SELECT FROM keys WHERE order_id = ? AND operation = 'dispatch'
-                                AND (state IN ('sent', 'settling', 'closing') OR verdict ->> 'result' = 'dispatched')""", _ -> true, order).isEmpty();
+            boolean undispatched = tx.query(DISPATCHES, _ -> true, order).isEmpty();
             if (undispatched) {
                 tx.run("DELETE FROM jobs WHERE key = ?", key);
             }
             return undispatched;
         });
+    }
+
+    /** Whether the job has gone without leaving the warehouse. A dispatch deletes it too, so dispatches are looked for second. */
+    boolean isCancelled(String order, String key) {
+        return find(key).isEmpty()
+                && database.query(DISPATCHES, _ -> true, order).isEmpty();
     }
 
     void delete(String key) {

@@ -164,7 +164,7 @@ final class KeptJobs {
             Optional<Attempt> dispatch =
                     earlier.stream().filter(made -> made.ended("dispatched")).findFirst();
             if (dispatch.isEmpty()) {
-                return jobs.find(of).isEmpty() ? NOTHING : marked(new Plan(Map.of()), call.order(), of);
+                return jobs.isCancelled(call.order(), of) ? NOTHING : marked(new Plan(Map.of()), call.order(), of);
             }
             ObjectNode body =
                     call.body().deepCopy().asObject().put("of", dispatch.get().key());

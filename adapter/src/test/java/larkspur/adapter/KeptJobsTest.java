@@ -99,10 +99,26 @@ class KeptJobsTest {
                     () -> adapter.post(order, "unbook", order + "-unbook", "'of':'" + order + "-book'"));
             String dispatch = adapter.post(order, "dispatch", order, NO_FIELDS).summary();
 
+            assertThat(undo.join().summary()).isNotEqualTo("nothing");
             boolean undone = undo.join().summary().equals("unbooked");
             assertThat(dispatch).isIn("dispatched", "nothing");
             assertThat(shipped().contains(order)).as(order).isEqualTo(dispatch.equals("dispatched") && !undone);
         }
+    }
+
+    @Test
+    void anUndoDoesNotDenyGoodsWhoseDispatchHasNoVerdictYet() {
+        book();
+        warehouse.losesAnswersAt = Optional.of(Instant.EPOCH);
+        adapter.post("dispatch", "first", NO_FIELDS);
+        // As an adapter leaves it that is killed after deleting the job, and before storing the verdict.
+        new JobTable(adapter.database).deleteAllOf(TestAdapter.ORDER);
+
+        assertThat(adapter.post("unbook", "early", "'of':'parcel'").summary()).isEqualTo("500");
+        assertThat(adapter.closeKey("early")).isEqualTo("closed");
+        assertThat(adapter.closeKey("first")).isEqualTo("dispatched");
+        assertThat(adapter.post("unbook", "late", "'of':'parcel'").summary()).isEqualTo("unbooked");
+        assertThat(shipped()).isEmpty();
     }
 
     private TestAdapter.Reply book() {
