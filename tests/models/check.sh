@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | lease | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | regions | lease | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -117,6 +117,14 @@ fence() {
   check 0 "$@" -DFAULTS=2 -DFAILOVERS=0 -DRECOVERIES=1
 }
 
+regions() {
+  model=regions
+  for rule in SAME_FENCE_FOR_OLD_NAMES OLD_NAMES_LEFT_ALONE BY_NUMBER_ALONE; do
+    check 1 "$@" "-D$rule"
+  done
+  check 0 "$@"
+}
+
 lease() {
   model=lease
   for rule in NO_POSITION NO_WAIT SHORT_LEASE INSTALL_AS_EACH_CLEARS ANY_ONE_PROVIDER EVERY_PROVIDER ABSENT_FOR_GOOD; do
@@ -176,6 +184,7 @@ answered() {
 
 # Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
 quick() {
+  regions
   model=lease
   check 1 -DNO_WAIT
   check 0
@@ -215,9 +224,10 @@ case "${1:-}" in
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
+  regions) shift; regions "$@" ;;
   lease) shift; lease "$@" ;;
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; lease "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac

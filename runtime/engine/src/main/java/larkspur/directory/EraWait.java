@@ -159,8 +159,9 @@ final class EraWait implements Store.Leader {
     @Override
     public void deposed() {
         deposed = true;
-        lease.stop();
-        if (leader != null) {
+        if (leader == null) {
+            lease.stop();
+        } else {
             leader.deposed();
         }
     }

@@ -14,7 +14,7 @@ import larkspur.directory.v1.Setting;
 /**
  * Decides what the options that a starting node declares do to the cluster's settings.
  *
- * <p>A new or restored cluster takes its first settings all at once, when every founder has declared the same values. After that, options
+ * <p>A new or restored cluster takes its first settings all at once, when every founder that is not lost has declared the same values. After that, options
  * only fill a setting that a later release has added. They change none, because a start can't show whether a file was edited before an
  * operator's last change or after it. The one exception is a list of other provider regions, which needs a restart of every founder anyway.
  */
@@ -23,13 +23,14 @@ public final class FounderAgreement {
     private static final List<String> PROVIDER_LISTS = List.of("--payment-url", "--warehouse-url");
 
     private final ClusterMap clusterMap;
-    /** The founders that are neither draining, drained nor gone. */
+    /** The founders that are neither draining, drained nor gone. A lost one has no say in the first settings, since it may never return. */
     private final List<NodeRecord> founders;
 
     private FounderAgreement(ClusterMap clusterMap, Stream<NodeRecord> seats) {
         this.clusterMap = clusterMap;
         this.founders = seats.limit(clusterMap.founding().founders().size())
                 .filter(seat -> !clusterMap.hasRetired(seat.getNode()))
+                .filter(seat -> seat.getState() != NodeRecord.State.LOST || isReached(clusterMap))
                 .toList();
     }
 

@@ -189,6 +189,31 @@ class RegionChangeTest {
         });
     }
 
+    /** So it is at cluster version 5, and at version 6 until the adapters have answered. */
+    @Test
+    void aRecoveryStopsAtAnAdapterThatHasNeverHeardOfAShardWhichKnowsNoIds() {
+        Shop.run(plan(Layout.ONE_SHARD, 1), AbilitiesTest.AT_VERSION_5, shop -> {
+            shop.fail("refuse capture");
+            List<Exchange> placed = shop.place(10);
+            shop.idle(2);
+            shop.world.fleet.closures().giveCause();
+            shop.cutPower(() -> shop.world.providers.list(1));
+            shop.heal();
+            int before = shop.executed().size();
+
+            shop.world.recoveries.setKnowsAllRegions(false);
+            shop.world.recoveries.recoverAll();
+            shop.idle(30);
+
+            assertThat(shop.get("/v1/recovery").at("/shards/0/phase").asString())
+                    .isEqualTo("needs_all_regions_listed");
+            assertThat(shop.executed()).hasSize(before);
+            shop.world.recoveries.setKnowsAllRegions(true);
+            retire(shop, 0, 1);
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRestoreChargesNoKeyTwiceAtAProviderThatHasReplacedAnother(int onlyListed) {

@@ -20,7 +20,17 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
         implements MapLease {
     @Override
     public Reading read() {
-        return new Probes();
+        return new Probes(() -> {});
+    }
+
+    /** Reads the lease through other clients of the same regions. The task runs once they are no longer needed. */
+    public Reading readAt(List<Region> reached, Runnable release) {
+        Leases apart = new Leases(loop, () -> 0);
+        DirectoryLease there = new DirectoryLease(loop, random, apart, lineage, reached);
+        return there.new Probes(() -> {
+            reached.forEach(region -> apart.at(region).stop());
+            release.run();
+        });
     }
 
     @Override
@@ -40,6 +50,12 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
         private final Map<Region, Position> heard = new HashMap<>();
         private final List<LeaseProbe> probes =
                 regions.stream().map(this::probe).toList();
+
+        private final Runnable onStop;
+
+        Probes(Runnable onStop) {
+            this.onStop = onStop;
+        }
 
         private LeaseProbe probe(Region region) {
             LeaseProbe probe = new LeaseProbe(
@@ -79,6 +95,7 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
         @Override
         public void stop() {
             probes.forEach(LeaseProbe::stop);
+            onStop.run();
         }
     }
 

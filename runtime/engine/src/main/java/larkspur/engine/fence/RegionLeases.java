@@ -73,6 +73,7 @@ public final class RegionLeases {
     private boolean failing;
     private boolean keepsNoLeases;
     private boolean beating;
+    private boolean stopped;
 
     RegionLeases(Loop loop, Witness witness) {
         this.loop = loop;
@@ -112,6 +113,11 @@ public final class RegionLeases {
         }
     }
 
+    /** Sends nothing from now on. */
+    void stop() {
+        stopped = true;
+    }
+
     private void wake() {
         if (!beating) {
             beating = true;
@@ -125,7 +131,7 @@ public final class RegionLeases {
     }
 
     private void beat() {
-        beating = !holders.isEmpty() || !waiters.isEmpty() || runOutThrough() < 0;
+        beating = !stopped && (!holders.isEmpty() || !waiters.isEmpty() || runOutThrough() < 0);
         if (!beating) {
             return;
         }

@@ -305,10 +305,11 @@ final class Fencing {
                     "no adapter names it, so none would name a shard that was split off it after the backup, whose orders would be charged again."
                             + " Check the adapters' addresses, and that GET /v1/fences lists callers that have calls and no fence");
         } else if (census(first).needsOperatorsWord() && !asked.getAllRegionsListed() && !asked.getForgetLostOrders()) {
+            run.store.fence().close("an operator has begun its recovery");
             run.changeRow(row -> row.getReportBuilder().setNeedsAllRegionsListed(true));
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
-                    "its data names no adapter, as before cluster version 6, so a later change of providers or regions may have left no sign."
+                    "its data names no adapter, as before cluster version 6, so a change of providers or regions may have left no sign."
                             + " Orders at a region that payment-url and warehouse-url don't list would be charged again");
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);

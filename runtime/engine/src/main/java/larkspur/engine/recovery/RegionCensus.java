@@ -67,7 +67,7 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
         return groups.stream()
                 .anyMatch(group -> !group.getNamesAdapters()
                         && !group.getRehearsal()
-                        && (group.getRestored() || wasRecoveredSince(group)));
+                        && (group.getRestored() || wasRecoveredSince(group) || isUnknownToItsAdapter(group)));
     }
 
     /** By region, for the groups to keep. */
@@ -75,6 +75,14 @@ record RegionCensus(List<RecoveryReply> groups, List<Survey> surveys) {
         return surveys.stream()
                 .filter(survey -> !survey.adapter().isEmpty())
                 .collect(Collectors.toMap(survey -> survey.region().name(), Survey::adapter));
+    }
+
+    /** An adapter that has lost its fences and had no call looks the same as one that has replaced it. */
+    private boolean isUnknownToItsAdapter(RecoveryReply group) {
+        return group.getCallersList().stream()
+                .filter(caller -> caller.getHeld() || !caller.getUpTo().isEmpty())
+                .anyMatch(caller ->
+                        surveys.stream().noneMatch(survey -> survey.names().contains(caller.getName())));
     }
 
     private boolean wasRecoveredSince(RecoveryReply group) {
