@@ -57,3 +57,16 @@ The review expected 700 lines to go. Nine classes went, but the command, the che
 
 An old copy of an adapter's database passes the check if the present address no longer answers and the copy has the present fence. The adapter's last guard then notices the first call,
 whose `Answered` header names a row that it lacks.
+
+## Two ways in which the founders never agreed
+
+Seeds 9601040 and 9601656 never came to rest: no shard got its fences, because no node ever had the providers' addresses. `FoundingTest` has both cases.
+
+| Cause | Fix | Not taken |
+|---|---|---|
+| A founder without replicas was destroyed before it had declared. Nothing else waited for it, so no operator declared it gone | A founder that the directory has found lost has no say in the first settings. It keeps its say in a later list of regions | A majority of the founders, at once. A slow founder with the only right key would be outvoted at every first start, and not only after a minute of silence |
+| All nodes lost power before the agreement, and one was then destroyed. The directory's leader waited for its lease at the providers, whose addresses only it could have stored | Until the map lists the providers, the lease is read at the node's own addresses (`FoundingLease`) | Taking a map without settings as needing no proof. Folders that were copied in a cluster's first second would then shut out every node with a later map. Opening the node's routes for reads: a shard could pass its check at an address that is then replaced |
+
+My first three scripts of the second case passed without the fix. The simulated operator rebuilt the node, or stamps that were still in flight from before the power cut confirmed the map.
+
+`tests/models/regions.pml` now has the rule for the names of an earlier list. Each of its three variants fails: leaving those names alone, giving them the new fence, and going by the region's number.

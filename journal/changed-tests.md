@@ -632,6 +632,9 @@ One test that had not changed was too lax: `KeptJobsTest`'s race let an undo ans
 - `Sale`, which `OutagesTest` and its kin use, begins selling once the founders have agreed, and not as soon as the shards have leaders. A new cluster now serves only after the founders have agreed, some 0.4 s later. Its limits are unchanged.
 - `EarlierReleasesIT`, `tests/upgrade/test` and the simulation's operator give `--all-regions-listed` for older data.
 
+A second reader, a model, has checked this list against the tests and the code, and accepts it. `Sale`'s later start hid no fault of a sale, but the wait that it steps over had [two ways never to end](addresses-as-a-setting.md#two-ways-in-which-the-founders-never-agreed).
+The rule that went after seed 77 had left [a gap](adapter-ids.md#a-second-reader-on-the-rule-that-seed-77-removed). All three are fixed.
+
 ### The Stripe adapter
 
 - `RefundsTest.aRefundThatAppearsWithTheNewClusterVersion…` is deleted with cluster version 4.

@@ -14,6 +14,10 @@ Nobody but its author has tried any of these fixes on real processes yet. These 
 - Replace a provider with open orders, with and without `former:`. Restore to before that with every partial list.
 - Restore with founders whose options differ, and found a cluster while one founder never starts.
 
+A model tester played the first item by the command, on three real nodes at 150 orders a second. Another adapter, the warehouse, and a copy beside the live adapter were refused. Proxies were taken, also with the old
+address dead or a node paused. A copy was taken once the old address was dead, as [expected](addresses-as-a-setting.md#cost). It refused all 284 calls, `status` named the lost fences, and the way back needed no recovery.
+`verify` passed on all 15,000 orders. The other items were not tried on real processes.
+
 ## The Stripe adapter
 
 - Give the fake's objects `created`, and honour `created[gte]`. Without those the mark never moves, and each reading takes the whole account.

@@ -57,7 +57,8 @@ class FoundingTest {
                 11);
         SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
             faults.accept(world);
-            world.simulation.runUntil(() -> FounderAgreement.isReached(world.fleet.newestMap()), Duration.ofSeconds(90));
+            world.simulation.runUntil(
+                    () -> FounderAgreement.isReached(world.fleet.newestMap()), Duration.ofSeconds(90));
             Shop shop = new Shop(world);
             shop.idle(10);
             List<Exchange> placed = shop.place(10);
