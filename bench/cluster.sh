@@ -1,4 +1,4 @@
-# Sourced by bench/sale and bench/overload/run: starts a local cluster in $dir, whose nodes are $pids, and stops it on exit.
+# Sourced by bench/sale and bench/outages/restart: starts a local cluster in $dir, whose nodes are $pids, and stops it on exit.
 # The folder is removed unless the script failed: its histories, ledgers and logs are then the only evidence.
 dir=$(mktemp -d)
 clear_up() {

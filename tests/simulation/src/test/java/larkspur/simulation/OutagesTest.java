@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The outage workloads, scaled down. Work takes no simulated time, so CPU and memory are left to bench/outages. */
+/** The outage workloads, scaled down. Work takes no simulated time, so CPU and memory are left to bench/spikes. */
 class OutagesTest {
     private static final double ACCEPT_LIMIT_MICROS = 50_000;
     private static final double SETTLING_LIMIT_SECONDS = 0.25;

@@ -1,0 +1,156 @@
+"""Nodes on a core each, with their simulators. The last node has a disk, and perhaps a link, that can be slowed."""
+import json
+import os
+import secrets
+import signal
+import ssl
+import struct
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+NEAR, FAR = "10.99.0.1", "10.99.0.2"
+BALANCER_LIMITS = "max_conns=300 max_fails=0"
+
+
+class Knob:
+    """A delay that slow_disk.c or slow_link.c reads."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        path.write_bytes(bytes(4))
+
+    def set(self, millis: int) -> None:
+        with self.path.open("r+b") as file:
+            file.write(struct.pack("i", 1000 * millis))
+
+
+class Cluster:
+    def __init__(self, larkspur: str, folder: Path, port: int, node_cores: list[int], load_cores: list[int], shards: int, tls: bool) -> None:
+        self.larkspur, self.folder, self.port, self.shards, self.tls = larkspur, folder, port, shards, tls
+        self.node_cores, self.load_cores = node_cores, load_cores
+        self.all = range(len(node_cores))
+        self.children: list[subprocess.Popen[bytes]] = []
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+        self.disk, self.link = Knob(folder / "disk"), Knob(folder / "link")
+        self.hosts = ["127.0.0.1" for _ in self.all]
+        self.far_prefix: list[str] = []
+        self.far_environment: dict[str, str] = {}
+        self.secret, self.storefront_key, self.operator_key = (secrets.token_hex(24) for _ in range(3))
+
+    def spawn(self, name: str, command: Sequence[object], cores: Sequence[int] = (), **environment: str) -> subprocess.Popen[bytes]:
+        with (self.folder / f"{name}.log").open("ab") as log:
+            self.children.append(subprocess.Popen(
+                ["taskset", "-c", ",".join(map(str, cores or self.load_cores)), *map(str, command)],
+                stdout=log, stderr=log, env=os.environ | environment, process_group=0))
+        return self.children[-1]
+
+    def build(self, name: str, *flags: str) -> str:
+        subprocess.run(["gcc", "-O2", *flags, "-o", self.folder / name, HERE / f"{name}.c"], check=True)
+        return str(self.folder / name)
+
+    def lay_disk(self) -> None:
+        self.far_environment = {"LD_PRELOAD": self.build("slow_disk", "-shared", "-fPIC"), "SLOW_DISK": str(self.disk.path)}
+
+    def lay_link(self) -> None:
+        """Call it only in a network namespace that this cluster has to itself."""
+        far = self.spawn("far", ["unshare", "--net", "sleep", "infinity"])
+        self.spawn("link", [self.build("slow_link"), self.link.path])
+        wait_for((self.folder / "link.log").read_text)
+        self.hosts = [NEAR for _ in self.all[1:]] + [FAR]
+        self.far_prefix = ["nsenter", "--net", "--target", str(far.pid)]
+        subprocess.run(["ip", "link", "set", "far", "netns", str(far.pid)], check=True)
+        for prefix, device, own, other in ([], "near", NEAR, FAR), (self.far_prefix, "far", FAR, NEAR):
+            for words in f"addr add {own} peer {other} dev {device}", f"link set {device} mtu 9000 txqueuelen 10000 up", "link set lo up":
+                subprocess.run([*prefix, "ip", *words.split()], check=True)
+
+    def url(self, node: int) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.hosts[node]}:{self.port + node}"
+
+    def provider_port(self, name: str) -> int:
+        return self.port + (20 if name == "payment" else 21)
+
+    def provider(self, name: str) -> str:
+        return f"http://{self.hosts[0]}:{self.provider_port(name)}"
+
+    def shared_flags(self) -> list[str]:
+        return ["--storefront-key", self.storefront_key, "--operator-key", self.operator_key,
+                "--payment-url", self.provider("payment"), "--warehouse-url", self.provider("warehouse")]
+
+    def tool(self, name: str, url: str, *flags: object) -> subprocess.Popen[bytes]:
+        trust = ["--ca", self.folder / "certs/ca.pem"] if self.tls else []
+        return self.spawn(name, [self.larkspur, name, "--url", url, *self.shared_flags(), *trust,
+                                 "--history-dir", self.folder / "histories", *flags],
+                          LARKSPUR_JAVA_OPTS="-Xmx6g")
+
+    def up(self) -> float:
+        """Returns the seconds from the nodes' start until all were ready."""
+        for name in "payment", "warehouse":
+            self.spawn(name, [self.larkspur, "simulate", name, "--listen", self.hosts[0],
+                              "--port", self.provider_port(name), "--data-dir", self.folder / name])
+        if self.tls:
+            self.spawn("certs", [self.larkspur, "certs", "--out", self.folder / "certs", self.hosts[0]]).wait()
+        self.spawn("init", [self.larkspur, "init", "--data-dir", self.folder / "node-0"]).wait()
+        began = time.time()
+        for node in self.all:
+            self.start(node)
+        wait_for(lambda: all(self.ask(self.url(node) + "/readyz") is not None for node in self.all))
+        return time.time() - began
+
+    def start(self, node: int) -> None:
+        peers = ",".join(f"{host}:{self.port + 10 + number}" for number, host in enumerate(self.hosts))
+        command = [self.larkspur, "node", "--id", node, "--data-dir", self.folder / f"node-{node}",
+                   "--cluster-secret", self.secret, "--listen", self.hosts[node], "--allow-plaintext=true",
+                   "--nodes", ",".join(map(self.url, self.all)), "--peers", peers, "--shards", self.shards, *self.shared_flags(),
+                   *(["--tls-dir", self.folder / "certs" / self.hosts[0]] if self.tls else [])]
+        far = node == self.all[-1]
+        self.nodes[node] = self.spawn(f"node-{node}", [*self.far_prefix, *command] if far else command,
+                                      [self.node_cores[node]], **(self.far_environment if far else {}))
+
+    def start_nginx(self) -> str:
+        """Returns its URL."""
+        url = f"http://127.0.0.1:{self.port + 30}"
+        nodes = [self.url(node) for node in self.all]
+        (self.folder / "nginx.conf").write_text(
+            (HERE.parent / "nginx.conf").read_text().replace("PORT", str(self.port + 30))
+            .replace("SERVERS", " ".join(f"server {node.removeprefix('https://')} {BALANCER_LIMITS};" for node in nodes))
+            .replace("ADDRESSES", " ".join(f"sub_filter {node} {url};" for node in nodes)))
+        self.spawn("nginx", ["nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf"])
+        wait_for((self.folder / "nginx.pid").exists)
+        return url
+
+    def ask(self, url: str, put: object = None) -> str | None:
+        """The answer's text, or None if there was no good one."""
+        headers = {"Authorization": "Bearer " + self.operator_key, "Content-Type": "application/json"}
+        request = urllib.request.Request(url, None if put is None else json.dumps(put).encode(), headers, method="GET" if put is None else "PUT")
+        trust = ssl.create_default_context(cafile=self.folder / "certs/ca.pem") if self.tls else None
+        try:
+            with urllib.request.urlopen(request, timeout=3, context=trust) as answer:
+                return answer.read().decode()
+        except OSError:
+            return None
+
+    def backlog(self) -> int | None:
+        """The orders that are not yet final, unless some shard does not answer."""
+        for node in self.all:
+            if self.nodes[node].poll() is None and (text := self.ask(self.url(node) + "/v1/cluster")):
+                backlog = json.loads(text)["backlog"]
+                return None if backlog["unanswered_shards"] else backlog["moving"]
+        return None
+
+    def down(self) -> None:
+        for child in self.children:
+            if child.poll() is None:
+                os.killpg(child.pid, signal.SIGKILL)
+                child.wait()
+
+
+def wait_for(condition: Callable[[], object], seconds: int = 180) -> None:
+    deadline = time.time() + seconds
+    while not condition():
+        if time.time() > deadline:
+            raise TimeoutError(f"nothing came of {seconds} s of waiting")
+        time.sleep(0.2)
