@@ -56,3 +56,10 @@ New leaders remove the stored share in force, from which an old one works out it
 An order reads one more cell, which its leader keeps decoded, and the row of totals that it writes is about 5 bytes shorter. There is no further call or commit.
 A lower limit and a recovery hold new orders for a round or two. If a shard goes down in that time, the shards that wait take no order until it is back or the former limit is set again. So `settings` refuses to lower the limit while a shard is down.
 While a backlog drains, each node asks every shard once in 100 ms plus 2 ms for each shard. That was not run with more than 120 shards.
+
+## A very hot shard asks everybody
+
+A shift of a millisecond in the founding made `aLoweredLimitHoldsIfASaleInASingleShardBeginsAtOnce` fail, with 2,127 orders answered before the first refusal, where 2,160 of 2,400 are promised.
+The shard asked only its five usual lenders, which had to borrow in their turn. With the sale's start at six offsets from 0 to 330 ms, that gave 2,127 to 2,197 orders, and the backlog ended at 2,256.
+A shard that holds more than four shares now asks every shard in turn, which gave 2,180 to 2,242 and a backlog of 2,285, the most that the kept parts allow.
+At most a quarter of the shards can hold so much, so the loan books of a large fleet stay short in an even sale.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches backlog allowance for the shards that this node leads and that run short. A shard asks those that lie 1, 2, 4, 8 …
  * after it, in turn. They run short in their turn, so allowance flows from any shard to any other in a few steps. One that
- * is in debt to an audit, or has no allowance, asks every shard, since it needs what those would keep from each other.
+ * is in debt to an audit, has no allowance, or is very hot, asks every shard, since it needs what those would keep from each other.
  */
 final class Borrower {
     /** After a limit is lowered, many shards in a row may have nothing to lend. An order waits for room through only a few prompts. */
@@ -58,7 +58,7 @@ final class Borrower {
         private void askNext(Shortage shortage, int asksLeft) {
             int shards = shardCount.getAsInt();
             int lendersOfEach = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
-            boolean asksAll = shortage.getOwed() > 0 || shortage.getWithoutAllowance();
+            boolean asksAll = shortage.getOwed() > 0 || shortage.getAsksAll();
             for (int tries = asksAll ? shards - 1 : lendersOfEach; tries > 0; tries--) {
                 int lender =
                         (shortage.getShard() + (asksAll ? nextOfAll(shards) : nextPowerOfTwo(lendersOfEach))) % shards;

@@ -27,6 +27,9 @@ public final class Loans {
     /** Between two that are short, a loan of less than this part of what the lender can spare is not worth its two commits. */
     private static final int SMALLEST_PART = 16;
 
+    /** A shard with more shares than this has emptied its usual lenders. Few can have so many, so few loan books grow long. */
+    private static final int HOT_SHARES = 4;
+
     private final Backlogs backlogs;
 
     public Loans(Backlogs backlogs) {
@@ -44,7 +47,7 @@ public final class Loans {
                 .setSpare(backlogs.spare(tx))
                 .setOwed(backlogs.owed(tx))
                 .setShare(backlogs.share(tx))
-                .setWithoutAllowance(backlogs.allowance(tx) <= 0)
+                .setAsksAll(backlogs.allowance(tx) <= 0 || backlogs.allowance(tx) > HOT_SHARES * backlogs.share(tx))
                 .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap());
         audit.ifPresent(shortage::setAudit);
         return Optional.of(shortage.build());
