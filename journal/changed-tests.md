@@ -763,3 +763,7 @@ A second reader traced these. Two of them had hidden a fault of the gate.
 - `LiveSettingsTest.aKeyIsReplacedAtOnceButAnsweredOnlyWhenAProviderHasItsMark` became two tests of `SettingsWatchTest`. They demand every adapter for a key, and one for another setting, where it demanded one and none.
 - `RegionChangeTest.anAdapterThatReplacesAnUnreachableOneTellsALaterRestoreOfIt` gave up both providers at once, which is now refused. It gives up payment alone, and asserts the same.
 - The plant `AbsentWitnesses`, which lets an old copy serve with both providers down so that the defences behind the lease are tested, now also answers the question for the settings' marks. Its tests are unchanged.
+
+### The founding of a shard
+
+- `HeardLeases` no longer counts a twin as exposed if its copy lacks the group's first write, and no provider had heard that group when the twin started. The twin is then [as much the cluster as the other](lease.md#a-new-cluster). Every other twin is judged as before.

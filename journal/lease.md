@@ -69,6 +69,29 @@ or else once it has heard every node that holds a replica. It waits for good onl
 
 I first meant to do without witnesses here, and wait for a majority of each group. In a fleet of 1,000 nodes of which 1% don't return from a power cut, some group has no majority about every other time if the groups are placed at random, and the directory would be needed to repair it.
 
+### A new cluster
+
+The first version let a group that was being founded skip the check: it had no lease yet, so it waited only for the witnesses that answered. Seed 9601049 put back folders from 0.14 s after the first start, before any group had a leader.
+Those look exactly like a new cluster, and one key made two orders. There were three ways through:
+
+- With both providers silent, the group served after 2 s.
+- An intake on its own nodes served at once. It had no regions until the directory told it the cluster version, and a new group did not wait for its siblings.
+- The row said "checked" from the first write, so a second leader made no check at all.
+
+A machine's image that is made after `larkspur init` is such a copy, so the case is not only the simulation's.
+
+| Rule for a new group | Founded while payment is down | A copy of empty folders |
+|---|---|---|
+| Wait for whoever answers | Yes | Serves if nobody answers |
+| Wait for every provider | No | Never serves |
+| **Get the fence at one fixed provider first, the warehouse** | Yes | Never serves, since every group that has served has that fence |
+
+[founding.pml](../tests/models/founding.pml) has the rule. It also shows why the other providers are asked only afterwards: a copy would otherwise take the fence of a provider that has been down since the founding.
+A payment group on its own nodes still asks payment before it knows the cluster version, so in that one layout such a copy can close the true shard. Nothing is lost or answered wrongly by that.
+
+In seed 9601072 faults kept the cluster from electing anybody for 6.9 s, and its twin was founded first. The judge called that a copy which "the providers knew to be second", since it took a lease for held throughout any twin's life of under 4 s, even if there had never been one.
+No provider had heard the cluster, so the twin was the cluster, and the original rightly closed. The judge now asks who came first.
+
 ## The guard for mount points, which I did not build
 
 Each node could keep its last start in a file on another file system, and refuse a folder that is behind it. That needs no provider. But the lease already exposes a folder under a mount point to the first adapter that answers, and serves nothing while none does.
@@ -122,3 +145,6 @@ The simulation's judge reads the renewals off the wire, and no longer excuses an
 
 A copy passes if none of the witnesses that it waits for has heard the cluster since it was taken. To those witnesses and to the copy, that run is the same as a power cut at that moment, after which the shop must open by itself.
 Only a running shard that stopped whenever it reached no witness could close the gap for a second copy, and then an outage of both providers would close the shop. Even that would leave the last 200 ms before a rollback. `backup-wait` closes both, at the price of a wait for each order.
+
+A second reader, a model that wrote none of this, tried to break that proof. A rule that closes the gap must make some write visible outside the nodes before its 202, or must stop a shard that reaches no witness.
+The first is `backup-wait`. The second refuses orders while payment is down, if the warehouse is down too, and still leaves the last beat. The proof did not cover folders from before the founding, which have [their own rule](#a-new-cluster) now.

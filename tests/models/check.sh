@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | regions | lease | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -140,6 +140,14 @@ lease() {
   check 0 "$@" -DSTORE
 }
 
+founding() {
+  model=founding
+  for rule in ANY_ONE_PROVIDER ASK_BOTH_AT_ONCE NEXT_LEADER_SKIPS; do
+    check 1 "$@" "-D$rule"
+  done
+  check 0 "$@"
+}
+
 split() {
   model=split
   for rule in NO_NEW_PARENT_FENCE NO_CHILD_FENCE_FIRST FORKING_EARLY GIVING_UP_COLD NO_FAMILY NO_USURPER NO_REVOKER; do
@@ -185,6 +193,7 @@ answered() {
 # Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
 quick() {
   regions
+  founding
   model=lease
   check 1 -DNO_WAIT
   check 0
@@ -226,8 +235,9 @@ case "${1:-}" in
   fence) shift; fence "$@" ;;
   regions) shift; regions "$@" ;;
   lease) shift; lease "$@" ;;
+  founding) shift; founding "$@" ;;
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac

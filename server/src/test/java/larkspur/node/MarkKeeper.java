@@ -24,7 +24,7 @@ final class MarkKeeper {
                             .map(each -> Map.of("caller", each.getKey(), "fence", each.getValue(), "highest", ""))
                             .toList()));
         }
-        if (request.path().equals("/v1/fence") && new String(request.body(), UTF_8).contains("/settings/")) {
+        if (request.path().equals("/v1/fence")) {
             JsonNode asked = JsonMapper.shared().readTree(request.body());
             fences.put(asked.path("caller").asString(), asked.path("fence").asString());
             return json(Map.of("fence", asked.path("fence").asString()));

@@ -78,7 +78,14 @@ final class GroupRuntime implements Store.Leader {
                 new RegionList(
                         regionsOf(providers, Provider::regions),
                         regionsOf(providers, Provider::allRegions),
-                        witnessing),
+                        witnessing,
+                        providersOfShard.isEmpty()
+                                ? ""
+                                : providersOfShard
+                                        .getLast()
+                                        .allRegions()
+                                        .getFirst()
+                                        .provider()),
                 leases,
                 hasData);
         this.group =

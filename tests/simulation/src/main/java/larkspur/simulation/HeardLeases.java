@@ -47,6 +47,9 @@ final class HeardLeases {
     /** By the time of each copy, a committed write of each group that was made after that copy. */
     private final SortedMap<Long, Map<GroupId, LogPosition>> laterWrites = new TreeMap<>();
 
+    /** When each group's first write committed. */
+    private final Map<GroupId, Long> foundedMicros = new HashMap<>();
+
     HeardLeases(Plan plan, Story story) {
         this.plan = plan;
         this.story = story;
@@ -64,6 +67,9 @@ final class HeardLeases {
             @Override
             public void put(ByteString key, ByteString value) {
                 super.put(key, value);
+                if (!foundedMicros.containsKey(group)) {
+                    whenCommitted(() -> foundedMicros.putIfAbsent(group, story.micros()));
+                }
                 laterWrites.forEach((copy, writes) -> {
                     if (copies.add(copy)) {
                         whenCommitted(() -> writes.putIfAbsent(group, lastWrite()));
@@ -119,6 +125,7 @@ final class HeardLeases {
                 .flatMap(group -> regionsOf(range).map(region -> new Holder(group, region)))
                 .allMatch(holder -> hasHeardOfALaterWrite(holder, fork)
                         || (fork.kind() == Fork.Kind.TWIN
+                                && cameFirst(holder.group, fork)
                                 && isHeldThroughout(holder, fork.startMicros(), untilMicros)));
     }
 
@@ -140,6 +147,14 @@ final class HeardLeases {
                         .map(Renewal::position)
                         .anyMatch(heard ->
                                 heard.compareTo(new Position(heard.fence(), write.getTerm(), write.getIndex())) >= 0);
+    }
+
+    /** False if both began on empty folders, and the twin did so before any provider had heard the cluster. Either may then become the shard. */
+    private boolean cameFirst(GroupId group, Fork twin) {
+        return foundedMicros.getOrDefault(group, Long.MAX_VALUE) <= twin.copyMicros()
+                || renewals.entrySet().stream()
+                        .anyMatch(each -> each.getKey().group.equals(group)
+                                && each.getValue().getFirst().answeredMicros <= twin.startMicros());
     }
 
     private boolean isHeldThroughout(Holder holder, long fromMicros, long untilMicros) {

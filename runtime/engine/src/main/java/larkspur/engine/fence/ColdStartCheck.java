@@ -20,12 +20,12 @@ import larkspur.platform.Loop;
  * <p>A witness that the group had recorded as {@linkplain Absences absent} is asked too, but is not waited for if it is still silent. The
  * rules are checked in tests/models/lease.pml.
  */
-final class ColdStartCheck {
+final class ColdStartCheck implements StartCheck {
     /** How long an absent witness that neither answers nor fails is waited for. */
     static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** How long the check takes at most while every witness answers, with slack. */
-    private static final Duration USUAL_LENGTH = RegionLeases.LENGTH.multipliedBy(2);
+    static final Duration USUAL_LENGTH = RegionLeases.LENGTH.multipliedBy(2);
 
     private static final Duration BETWEEN_READS_OF_THE_STORE = Duration.ofSeconds(1);
 
@@ -44,7 +44,6 @@ final class ColdStartCheck {
     private final Map<RegionFence, LeaseProbe> probes = new LinkedHashMap<>();
     private Step step = Step.LEASES;
     private long stepBeganNanos;
-    private boolean founding;
     private boolean storeHasAnswered;
     private boolean storeHasFailed;
 
@@ -57,7 +56,8 @@ final class ColdStartCheck {
         this.stepBeganNanos = beganNanos;
     }
 
-    void start() {
+    @Override
+    public void start() {
         for (RegionFence region : group.regions()) {
             if (!region.isHeld()) {
                 probes.put(region, region.probe(group::changed));
@@ -67,30 +67,25 @@ final class ColdStartCheck {
         enter(Step.LEASES);
     }
 
-    /** For a group that is being founded. It has no earlier lease or backup, and waits for no witness that is silent. */
-    void startFounding() {
-        founding = true;
-        askForFences();
-    }
-
-    void stop() {
+    @Override
+    public void stop() {
         step = Step.OVER;
         probes.values().forEach(LeaseProbe::stop);
     }
 
-    /** Whether another copy of the group is renewing its lease. */
-    boolean hasFoundARunningCopy() {
+    @Override
+    public boolean hasFoundARunningCopy() {
         return step == Step.LEASES
                 && probes.values().stream().anyMatch(probe -> probe.finding() == LeaseProbe.Finding.RENEWED);
     }
 
-    /** Whether nothing has gone wrong so far, so that the check is about to pass. */
-    boolean isOnTime() {
+    @Override
+    public boolean isOnTime() {
         return obstacle().isEmpty() && loop.nanoTime() - beganNanos < USUAL_LENGTH.toNanos();
     }
 
-    /** What the group waits for, as a clause. */
-    String waitsFor() {
+    @Override
+    public String waitsFor() {
         return obstacle().orElseGet(() -> switch (step) {
             case LEASES ->
                 awaitedProbes().stream()
@@ -99,11 +94,7 @@ final class ColdStartCheck {
                         .map(each -> nameOf(each.getKey()) + " has not answered yet")
                         .orElse("its lease from before the start has yet to run out");
             case STORE -> "the backup's store has not answered yet";
-            case FENCES, OVER ->
-                awaitedFences().stream()
-                        .findFirst()
-                        .map(RegionFence::error)
-                        .orElse("the shard's other services have not answered yet");
+            case FENCES, OVER -> firstAwaited(awaitedFences());
         });
     }
 
@@ -114,12 +105,22 @@ final class ColdStartCheck {
                         .flatMap(each -> obstacleAt(nameOf(each.getKey()), each.getValue()).stream())
                         .findFirst();
             case STORE -> Optional.of("the backup's store can't be read").filter(_ -> storeHasFailed);
-            case FENCES, OVER ->
-                awaitedFences().stream()
-                        .filter(region -> region.lastFailed().isPresent())
-                        .findFirst()
-                        .map(region -> nameOf(region) + " does not take its fence: " + region.error());
+            case FENCES, OVER -> firstFailure(awaitedFences());
         };
+    }
+
+    static String firstAwaited(List<RegionFence> awaited) {
+        return awaited.stream()
+                .findFirst()
+                .map(RegionFence::error)
+                .orElse("the shard's other services have not answered yet");
+    }
+
+    static Optional<String> firstFailure(List<RegionFence> awaited) {
+        return awaited.stream()
+                .filter(region -> region.lastFailed().isPresent())
+                .findFirst()
+                .map(region -> nameOf(region) + " does not take its fence: " + region.error());
     }
 
     private static Optional<String> obstacleAt(String region, LeaseProbe probe) {
@@ -130,8 +131,8 @@ final class ColdStartCheck {
         };
     }
 
-    /** Call it whenever a witness has answered or failed. */
-    void review() {
+    @Override
+    public void review() {
         switch (step) {
             case LEASES -> {
                 if (awaitedProbes().isEmpty()) {
@@ -145,18 +146,14 @@ final class ColdStartCheck {
                 }
             }
             case FENCES -> {
-                if (awaitedFences().isEmpty() && (!group.regions().isEmpty() || areSiblingsEnough())) {
+                // A group that calls no provider has no witnesses of its own below the lease's cluster version.
+                if (awaitedFences().isEmpty() && (!group.regions().isEmpty() || group.haveSiblingsTheirFences())) {
                     stop();
                     onPassed.run();
                 }
             }
             case OVER -> {}
         }
-    }
-
-    /** A group that calls no provider has no witnesses of its own before {@link Leases#areEverywhere}. */
-    private boolean areSiblingsEnough() {
-        return group.haveSiblingsTheirFences() || (founding && isOutOfPatience());
     }
 
     private void enter(Step next) {
@@ -167,7 +164,7 @@ final class ColdStartCheck {
     }
 
     private boolean mayBeLeftOut(String witness) {
-        return founding || absent.contains(witness);
+        return absent.contains(witness);
     }
 
     private boolean isOutOfPatience() {

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nothing on a disk can show that the disk is an old copy, but the providers can. So the group's first write after each cold start
  * commits a new fence, and each region takes that fence only if it has heard no call that the group has forgotten. A refusal closes the
- * group, and only recovery opens it again. The group serves nothing until it has passed its {@link ColdStartCheck}. The rules are checked in tests/models/.
+ * group, and only recovery opens it again. The group serves nothing until it has passed its {@link StartCheck}. The rules are checked in tests/models/.
  */
 public final class GroupFence {
     private static final Logger LOG = LoggerFactory.getLogger(GroupFence.class);
@@ -76,7 +76,7 @@ public final class GroupFence {
     private long touchedNanos;
 
     /** Present until the group has passed it or has closed. */
-    private @Nullable ColdStartCheck check;
+    private @Nullable StartCheck check;
 
     /**
      * Call it before anything else writes in this term.
@@ -107,7 +107,7 @@ public final class GroupFence {
                 .setLineage(lineage.id())
                 .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
-                .setChecked(!hasData)
+                .setFounding(!hasData)
                 .build());
         this.inheritedIndex = store.lastWrite().getIndex();
         ForkedFence.undividedHalf(store, id, foundedShards).ifPresent(this::finishSplit);
@@ -127,38 +127,36 @@ public final class GroupFence {
             // Replicas that have run since they forked the group are no old copy, so no request waits to be shown that.
             row = FenceRow.afterColdStart(row).toBuilder()
                     .setChecked(row.getChecked() && store.isBirth())
+                    .clearFounding()
                     .build();
             draw(fence.timeline());
         }
         claimRegions();
         closeIfMarked();
         if (state == State.OPEN) {
-            beginTerm(stored.isEmpty() && !hasData);
+            beginTerm();
         }
         changed();
     }
 
-    private void beginTerm(boolean founding) {
+    private void beginTerm() {
         regions.stream()
                 .filter(region -> claimOf(region.region()).getInstalled())
                 .forEach(RegionFence::hold);
-        if (row.getChecked() && !founding) {
+        if (row.getChecked()) {
             regions.stream().filter(region -> !region.isHeld()).forEach(RegionFence::ask);
             return;
         }
-        ColdStartCheck begun = new ColdStartCheck(this, loop, row.getAbsentWitnessesList(), this::passCheck);
-        check = begun;
-        if (founding) {
-            begun.startFounding();
-        } else {
-            begun.start();
-        }
+        check = row.getFounding()
+                ? new FoundingCheck(this, loop, this::passCheck)
+                : new ColdStartCheck(this, loop, row.getAbsentWitnessesList(), this::passCheck);
+        check.start();
     }
 
     private void passCheck() {
         check = null;
         if (!row.getChecked()) {
-            save(row.toBuilder().setChecked(true));
+            save(row.toBuilder().setChecked(true).clearFounding());
         }
         changed();
     }
@@ -448,6 +446,18 @@ public final class GroupFence {
         return backup;
     }
 
+    /** The regions at which a new group must have its fence first. */
+    List<RegionFence> anchors() {
+        return regions.stream()
+                .filter(region -> region.region().provider().equals(list.anchor()))
+                .toList();
+    }
+
+    /** Whether the group is being founded, and only the fences of its shard's other groups can show that it is no second copy. */
+    public boolean isFoundedBySiblings() {
+        return row.getFounding() && anchors().isEmpty();
+    }
+
     /** Whether each of the shard's other groups that calls a provider has its fences, and knows of nothing that this one lacks. */
     boolean haveSiblingsTheirFences() {
         return list.witnessing().isEmpty()
@@ -542,6 +552,7 @@ public final class GroupFence {
                 .clearBackupEnd()
                 .clearResumed()
                 .setChecked(true)
+                .clearFounding()
                 .clearAbsentWitnesses()
                 .clearListedRegions()
                 .addAllListedRegions(list.toStore())
@@ -565,11 +576,15 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void upkeep() {
         closeIfMarked();
-        if (leases.areEverywhere() && isServing() && !regionNames().containsAll(list.namesOfWitnessing())) {
+        if (leases.areEverywhere()
+                && (isServing() || (isOpen() && row.getFounding()))
+                && !regionNames().containsAll(list.namesOfWitnessing())) {
             int known = regions.size();
             addRegions(list.witnessing());
             addClaims();
-            regions.subList(known, regions.size()).forEach(RegionFence::ask);
+            if (isServing()) {
+                regions.subList(known, regions.size()).forEach(RegionFence::ask);
+            }
             changed();
         }
     }

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param called those that have the group's customers now
  * @param witnessing the same of the providers that only the shard's other groups call. The group has a lease there too
+ * @param anchor the provider at which every group of a shard gets its first fence, or "" if there is no provider
  */
-public record RegionList(List<Region> called, List<Region> all, List<Region> witnessing) {
+public record RegionList(List<Region> called, List<Region> all, List<Region> witnessing, String anchor) {
     List<String> namesOfWitnessing() {
         return witnessing.stream().map(Region::name).toList();
     }

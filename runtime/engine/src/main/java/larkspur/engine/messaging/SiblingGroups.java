@@ -208,7 +208,8 @@ public final class SiblingGroups {
     }
 
     private boolean awaitsFences() {
-        return stores.stream().anyMatch(store -> store.header().awaitsSiblingFences());
+        return fence.isFoundedBySiblings()
+                || stores.stream().anyMatch(store -> store.header().awaitsSiblingFences());
     }
 
     private boolean isUnchecked() {

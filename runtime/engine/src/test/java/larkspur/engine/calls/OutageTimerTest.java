@@ -66,7 +66,7 @@ class OutageTimerTest {
                 loop,
                 world.random(),
                 world.lineage(),
-                new RegionList(List.of(), List.of(), List.of()),
+                new RegionList(List.of(), List.of(), List.of(), ""),
                 new Leases(loop, world.clusterVersion()),
                 false);
         Caller caller = answering(Caller.class, Map.of("number", () -> 0, "layout", Optional::empty));
