@@ -1,7 +1,5 @@
 package larkspur.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
