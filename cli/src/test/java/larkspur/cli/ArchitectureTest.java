@@ -97,6 +97,22 @@ class ArchitectureTest {
         forbid(module, importAnythingBut("simulators", "load", "verify", "client", "platform", "transport"));
     }
 
+    /** The other classes named here only make a new state, or read a stored one. */
+    @Test
+    void onlyTheStateMachineMovesAnOrder() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(
+                        "larkspur\\.intake\\.orders\\.(Lifecycle|OrderState|OrderLayout|OrderRecord|PlainRows|OldOrders)")
+                .should()
+                .setFieldWhere(describe(
+                        "it is an order's status, step, hold or charge",
+                        access -> access.getTarget()
+                                .getFullName()
+                                .matches(".*\\.OrderState\\.(status|step|hold|charge)")))
+                .check(PRODUCT);
+    }
+
     @Test
     void theCheckOfAdaptersSharesNoCodeWithTheSimulators() {
         forbid("conformance", importAnythingBut("conformance", "platform", "transport"));

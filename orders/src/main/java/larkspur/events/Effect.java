@@ -1,6 +1,7 @@
 package larkspur.events;
 
 import larkspur.events.Operation.Result;
+import larkspur.events.v1.Step;
 
 /** What a step does to the world, in the providers' words. */
 public enum Effect {
@@ -18,5 +19,9 @@ public enum Effect {
         this.made = made;
         this.undo = undo;
         this.undone = undone;
+    }
+
+    public static Effect of(Step step) {
+        return values()[step.getNumber()];
     }
 }

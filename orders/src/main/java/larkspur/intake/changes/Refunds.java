@@ -88,8 +88,7 @@ public final class Refunds {
         Refund refund = news.refund();
         put(order, refund);
         if (!refund.getParkedKey().isEmpty()) {
-            order.change(state ->
-                    DeadLetters.file(order, state, Step.PAYMENT, Reason.PROCESSING_ERROR, news.error(), false));
+            DeadLetters.file(order, Step.PAYMENT, Reason.PROCESSING_ERROR, news.error(), false);
         } else if (isOpen(refund)) {
             ask(order, refund);
         }

@@ -5,21 +5,18 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
-import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.PackedBasket;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.letters.DeadLetters;
-import larkspur.intake.orders.History;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
+import larkspur.intake.saga.OrderSaga;
 import larkspur.intake.storefront.Storefront;
-import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Refusal;
@@ -105,7 +102,7 @@ public final class Wishes {
     public static void carryOut(StoredOrder order) {
         Wish wish = wishOf(order);
         switch (wish.decision()) {
-            case CANCELLED -> cancel(order, wish.reason());
+            case CANCELLED -> OrderSaga.advance(order, new Fact.Cancelled(wish.reason()));
             case DISMISSED -> dismiss(order, wish.steps());
             case REFUND, SHIPMENT, ERASED ->
                 throw new IllegalStateException("refunds, shipments and erasures keep their own wishes");
@@ -118,48 +115,16 @@ public final class Wishes {
                 || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
-    private static void cancel(StoredOrder order, Reason reason) {
-        boolean moving = order.state().isMoving();
-        order.change(state -> {
-            state.trouble = state.trouble.withoutWish();
-            DeadLetters.removeAll(order, state);
-            History.add(state, state.step, Outcome.CANCELLED, order.age());
-            state.status = Status.CANCELLED;
-            state.reason = reason;
-        });
-        undoEveryStep(order, moving);
-    }
-
-    /** For an order that has ended. See {@link OrderCancelled}. */
-    public static void undoEveryStep(StoredOrder order, boolean moving) {
-        order.tx().takeParked(order.subject().key());
-        order.publish(new OrderCancelled(moving));
-    }
-
     private static void dismiss(StoredOrder order, List<Step> steps) {
-        order.change(state -> {
-            state.trouble = state.trouble.withoutWish();
-            DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
-            showDismissed(order, state, steps);
-        });
+        order.changeUnseen(state -> state.trouble = state.trouble.withoutWish());
+        DeadLetters.removeIf(order, letter -> steps.contains(letter.getStep()));
+        OrderSaga.advance(order, new Fact.Dismissed(steps));
         for (Step step : steps) {
             // To shipping a dismissal means that the booking is gone, and it would have a confirmed order's stock
             // released.
             boolean ofDispatch = step == Step.SHIPPING && order.status() == Status.CONFIRMED;
             order.publish(new Replayed(
                     step, ofDispatch ? Replayed.Scope.FOLLOW_UPS : Replayed.Scope.DISMISS, OptionalLong.empty()));
-        }
-    }
-
-    public static void showDismissed(StoredOrder order, OrderState state, List<Step> steps) {
-        steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
-        state.awaitsDispatch &= !steps.contains(Step.SHIPPING);
-        // After any other step's dismissal the void is still to come.
-        if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
-            state.trouble = state.trouble.withDismissed(true);
-            // Recovery parks a capture without failing it.
-            state.charge = state.charge == Charge.CHARGING ? Charge.FAILED : state.charge;
-            state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
         }
     }
 

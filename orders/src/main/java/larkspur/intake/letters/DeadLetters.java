@@ -71,25 +71,26 @@ public final class DeadLetters {
     }
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
-    public static void file(
-            StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
-        Optional<Letter> earlier = letterOf(state, step);
+    public static void file(StoredOrder order, Step step, Reason reason, String error, boolean forward) {
+        List<Letter> letters = order.state().trouble.letters();
+        Optional<Letter> earlier = letterOf(order.state(), step);
         if (earlier.isPresent()) {
             // A replay would now do more than whoever saw the letter expects.
             if (reason == Reason.PROVIDER_REFUSED || (forward && !earlier.get().getForward())) {
                 Filed filed = filed(order, earlier.get());
                 replace(order, filed, filed.row().toBuilder().setNumber(LetterNumbers.next(order.tx())));
             }
-            state.trouble = state.trouble.withLetters(state.trouble.letters().stream()
-                    .map(letter ->
-                            letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter)
-                    .toList());
+            keep(
+                    order,
+                    letters.stream()
+                            .map(letter -> letter.getStep() == step && forward
+                                    ? letter(step, letter.getReason(), true)
+                                    : letter));
             return;
         }
         Transaction tx = order.tx();
         Letter letter = letter(step, reason, forward);
-        state.trouble = state.trouble.withLetters(Stream.concat(state.trouble.letters().stream(), Stream.of(letter))
-                .toList());
+        keep(order, Stream.concat(letters.stream(), Stream.of(letter)));
         long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
                 tx,
@@ -132,20 +133,22 @@ public final class DeadLetters {
         return letter.getReason() == Reason.PROVIDER_REFUSED || Restored.isReasonOf(letter);
     }
 
-    public static void removeAll(StoredOrder order, OrderState state) {
-        removeIf(order, state, _ -> true);
+    public static void removeAll(StoredOrder order) {
+        removeIf(order, _ -> true);
     }
 
-    public static void removeIf(StoredOrder order, OrderState state, Predicate<Letter> test) {
-        for (Letter letter : state.trouble.letters()) {
+    public static void removeIf(StoredOrder order, Predicate<Letter> test) {
+        for (Letter letter : order.state().trouble.letters()) {
             if (test.test(letter)) {
                 Tables.DEAD_LETTERS.delete(order.tx(), keyOf(order, letter));
                 recount(order.tx(), letter, -1);
-                state.trouble = state.trouble.withLetters(state.trouble.letters().stream()
-                        .filter(kept -> !kept.equals(letter))
-                        .toList());
+                keep(order, order.state().trouble.letters().stream().filter(kept -> !kept.equals(letter)));
             }
         }
+    }
+
+    private static void keep(StoredOrder order, Stream<Letter> letters) {
+        order.changeUnseen(state -> state.trouble = state.trouble.withLetters(letters.toList()));
     }
 
     /**

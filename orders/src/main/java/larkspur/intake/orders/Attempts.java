@@ -123,18 +123,25 @@ public final class Attempts {
     }
 
     /** The order has entered a step or a replay, and is at its first attempt. */
-    public static void restart(Transaction tx, OrderState order) {
+    static void restart(OrderState order) {
         order.retries = Retries.NONE;
-        carryOn(tx, order);
+        carryOn(order);
     }
 
     /** The order now waits for another provider, as when a renewal begins or ends. Its attempt can't go back within a step. */
-    public static void carryOn(Transaction tx, OrderState order) {
+    public static void carryOn(OrderState order) {
         order.reason = Reason.NO_REASON;
         long failing = order.retries.failingMillis();
         order.retries =
                 failing == 0 && !order.isRenewing() ? Retries.NONE : new Retries(failing, 0, 0, order.isRenewing());
-        countNow(tx, order, clock(tx, countedStep(order)));
+        order.countedAt = 0;
+    }
+
+    /** Reads the clocks for an open order that has just {@linkplain #carryOn begun to wait for another provider}. */
+    static void countIfNew(Transaction tx, OrderState order) {
+        if (order.countedAt == 0) {
+            countNow(tx, order, clock(tx, countedStep(order)));
+        }
     }
 
     /** The step's provider has answered, so the order no longer waits for that one. An outage there still counts for all. */
@@ -145,7 +152,7 @@ public final class Attempts {
                 && countedStep(state) == step
                 && !clock(tx, step).getDown()
                 && settled(tx, order.subject().key(), state).reason == Steps.unavailable(step)) {
-            order.change(next -> carryOn(tx, next));
+            order.change(Attempts::carryOn);
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import larkspur.events.v1.Step;
-import larkspur.intake.saga.Rejections;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 
 /** Keeps an order's {@link HistoryEntries} few, and in the order in which things happened. */
@@ -45,7 +44,7 @@ public final class History {
         if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK))
                 && !has(order, Outcome.AUTHORIZED)
                 && !order.free
-                && !Rejections.wasSoldOutBeforeHold(order)) {
+                && !order.wasSoldOutBeforeHold()) {
             stepEnded(order, Step.PAYMENT, Outcome.AUTHORIZED, 0);
         }
     }

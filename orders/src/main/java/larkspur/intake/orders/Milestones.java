@@ -8,7 +8,6 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Refunds;
-import larkspur.intake.saga.Rejections;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
@@ -126,7 +125,7 @@ final class Milestones {
     }
 
     private static boolean skipsPayment(OrderState order) {
-        return order.free || Rejections.wasSoldOutBeforeHold(order);
+        return order.free || order.wasSoldOutBeforeHold();
     }
 
     private static FeedEvent.Builder event(Kind kind) {

@@ -44,7 +44,7 @@ public final class Overdue {
         }
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
-            order.change(next -> next.hold = Hold.UNKNOWN);
+            order.apply(new Fact.HoldFound(Hold.UNKNOWN, state.holdExpiresAt));
         }
         if (state.isMoving() && tx.isStalled()) {
             // There is no room to write each waiting order again.

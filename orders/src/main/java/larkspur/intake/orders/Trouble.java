@@ -28,10 +28,10 @@ public record Trouble(
     }
 
     public Trouble withoutWish() {
-        return new Trouble(letters, parkedClean, null, dismissed);
+        return wish == null ? this : new Trouble(letters, parkedClean, null, dismissed);
     }
 
     public Trouble withDismissed(boolean givenUp) {
-        return new Trouble(letters, parkedClean, wish, givenUp);
+        return givenUp == dismissed ? this : new Trouble(letters, parkedClean, wish, givenUp);
     }
 }

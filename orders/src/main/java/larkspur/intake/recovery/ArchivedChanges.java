@@ -39,7 +39,7 @@ public final class ArchivedChanges {
     public static void giveTo(Transaction tx, OrderRef returned, LateEvents waiting) {
         if (waiting.getMayLackChanges() && UndecidedOrders.find(tx, returned) == null) {
             StoredOrder order = StoredOrder.get(tx, returned);
-            order.changeUnseen(state -> RecoveredOrder.raiseNumbers(state, tx.timeline()));
+            RecoveredOrder.raiseNumbers(order);
             Refunds.recover(order, waiting.getFoundRefundsList());
             Shipments.recover(order, waiting.getFoundShipmentsList());
             if (waiting.getFoundErasure()) {

@@ -85,8 +85,7 @@ public final class LostOrders {
 
     private static void enterTimeline(StoredOrder order) {
         UnlistedChanges.askBeforeChange(order);
-        order.changeUnseen(
-                state -> RecoveredOrder.raiseNumbers(state, order.tx().timeline()));
+        RecoveredOrder.raiseNumbers(order);
     }
 
     /** A refund that is still open here is left to its call. */

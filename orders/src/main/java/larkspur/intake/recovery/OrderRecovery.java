@@ -24,7 +24,6 @@ import larkspur.events.PackedBasket;
 import larkspur.events.RefundKeys;
 import larkspur.events.Spread;
 import larkspur.events.Steps;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.archive.ErasureQueue;
@@ -34,6 +33,7 @@ import larkspur.intake.feed.Partitioning;
 import larkspur.intake.feed.Sequences;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Stamps;
@@ -41,8 +41,8 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.saga.StockChecks;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
-import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.ListedOrder;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
@@ -61,7 +61,7 @@ import larkspur.spi.v1.RecoveryFindings;
 import larkspur.spi.v1.StoredRecovery;
 import larkspur.spi.v1.Verdict;
 
-/** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
+/** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and decide each as a {@link RecoveredOrder}. */
 public final class OrderRecovery implements RecoveryRules {
     private static final int LETTERS_AT_A_TIME = 256;
     private static final int ORDERS_AT_A_TIME = 512;
@@ -354,31 +354,27 @@ public final class OrderRecovery implements RecoveryRules {
         if (state.free && ledger.latestAuthorization().isPresent()) {
             // A lost order of an earlier release, which authorized even a total of zero.
             order.changeUnseen(lost -> lost.free = false);
+            order.apply(new Fact.HoldFound(Hold.UNKNOWN, 0));
         }
-        Ruling ruling = Ruling.of(
-                new Ruling.Stored(
-                        before,
-                        state.reason,
-                        state.charge == Charge.CHARGED,
-                        hasBasket && !note.getWasArchived() && !state.wishes(Decision.CANCELLED),
-                        note.getKeyContested()),
-                ledger);
         if (note.getKeyContested()) {
-            contest(order.tx(), order.ref(), state.keyDigest, claimOf(ruling, ledger, hasBasket));
+            contest(order.tx(), order.ref(), state.keyDigest, claimOf(statusBy(ledger, state), ledger, hasBasket));
         }
-        boolean news = ruling instanceof Ruling.ToCancel && !order.awaitsNote();
-        new RecoveredOrder(order, ledger, note).apply(ruling);
-        count(order.tx(), news ? Status.CANCELLED : order.status() == before ? Status.PENDING : order.status());
+        boolean toCancel = new RecoveredOrder(order, ledger, note).recover();
+        count(order.tx(), toCancel ? Status.CANCELLED : order.status() == before ? Status.PENDING : order.status());
+    }
+
+    private static Status statusBy(Ledger ledger, OrderState stored) {
+        return Ruling.endingOf(stored, ledger).map(Fact.Ending::status).orElse(stored.status);
     }
 
     private static void decideAbsent(Transaction tx, Subject subject, Ledger ledger, RecoveryNote note) {
         OrderRef ref = new OrderRef(subject.key());
-        Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+        Status status = statusBy(ledger, new OrderState());
         Optional<ListedOrder> postponed = note.getWentOn() ? ListedOrders.postpone(tx, ref) : Optional.empty();
         if (postponed.isEmpty()) {
-            finishSteps(tx, subject, ledger, ruling);
+            finishSteps(tx, subject, ledger, status);
         } else if (note.getKeyContested()) {
-            contest(tx, ref, postponed.get().getKeyDigest(), claimOf(ruling, ledger, false));
+            contest(tx, ref, postponed.get().getKeyDigest(), claimOf(status, ledger, false));
         }
     }
 
@@ -389,21 +385,21 @@ public final class OrderRecovery implements RecoveryRules {
         }
     }
 
-    private static Claim claimOf(Ruling ruling, Ledger ledger, boolean hasBasket) {
-        if (ruling instanceof Ruling.Confirmed) {
+    private static Claim claimOf(Status status, Ledger ledger, boolean hasBasket) {
+        if (status == Status.CONFIRMED) {
             return Claim.CONFIRMED;
         }
         if (ledger.hasAnyEffect()) {
             return hasBasket ? Claim.AUTHORIZED : Claim.LOST_AND_AUTHORIZED;
         }
-        if (ruling instanceof Ruling.Cancelled) {
+        if (status == Status.CANCELLED) {
             return hasBasket ? Claim.CANCELLED : Claim.LOST_AND_CANCELLED;
         }
         return hasBasket ? Claim.STORED : Claim.LOST;
     }
 
     /** An archived order owes nothing at payment, but the warehouse may not have undone its part yet. */
-    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger, Ruling ruling) {
+    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger, Status status) {
         OrderRef ref = new OrderRef(subject.key());
         List<Shipment> shipments = ShipmentNotes.shipmentsIn(ledger.calls());
         boolean erased = ledger.hasNote(Decision.ERASED);
@@ -415,7 +411,7 @@ public final class OrderRecovery implements RecoveryRules {
             ArchivedChanges.keep(tx, ref, ledger.refunds(), shipments, erased);
         }
         StepPlans plans = new StepPlans(ledger);
-        if (!(ruling instanceof Ruling.Confirmed)) {
+        if (status != Status.CONFIRMED) {
             plans.dismiss(ledger.dismissedSteps());
             plans.undoAtWarehouse();
         }

@@ -3,14 +3,11 @@ package larkspur.intake.recovery;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.events.Acceptance;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Holds;
-import larkspur.events.OrderEvent.OrderCancelled;
-import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
@@ -24,13 +21,13 @@ import larkspur.intake.changes.Wishes;
 import larkspur.intake.feed.Sequences;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Attempts;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.History;
+import larkspur.intake.orders.Lifecycle;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
-import larkspur.intake.saga.Dispatches;
-import larkspur.intake.saga.Progress;
-import larkspur.intake.saga.Rejections;
+import larkspur.intake.saga.OrderSaga;
 import larkspur.intake.saga.StockChecks;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -42,13 +39,11 @@ import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
 /**
- * Brings one order's state in line with its {@link Ruling}, and tells the steps what is left to do. Undos and notes go on by themselves.
- * Anything that leads to a charge is parked, as {@link Restored} explains.
+ * Recovers one order. It turns the providers' records into the {@link Fact}s that the order has missed, and then tells the steps what
+ * the resulting state still needs. Undos and notes go on by themselves. Anything that leads to a charge is parked, as {@link Restored}
+ * explains.
  */
 final class RecoveredOrder {
-    /** By step. */
-    private static final List<Effect> EFFECTS = List.of(Effect.values());
-
     private static final String CAPTURE_IN_DOUBT = "capture has no known outcome, and the adapter's log may say why";
 
     private final StoredOrder order;
@@ -75,7 +70,7 @@ final class RecoveredOrder {
     /** For an order that waits for an operator, and that the providers have heard nothing new of. It may have been replayed all the same. */
     static void keepParked(StoredOrder order) {
         if (!order.state().isSettled()) {
-            order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
+            raiseNumbers(order);
             if (!isUpgrade(order.tx())) {
                 Restored.markHistory(order);
                 order.announceIfStuck();
@@ -84,28 +79,44 @@ final class RecoveredOrder {
     }
 
     /** Raises the order's version and its feed's numbers above any that the lost history can have shown. */
-    static void raiseNumbers(OrderState state, int timeline) {
-        state.version = Versions.raised(state.version, timeline);
-        state.feedEvents = state.feedEvents == 0 ? 0 : Sequences.jump(state.feedEvents, timeline);
+    static void raiseNumbers(StoredOrder order) {
+        int timeline = order.tx().timeline();
+        order.changeUnseen(state -> {
+            state.version = Versions.raised(state.version, timeline);
+            state.feedEvents = state.feedEvents == 0 ? 0 : Sequences.jump(state.feedEvents, timeline);
+        });
     }
 
-    void apply(Ruling ruling) {
+    /** Returns whether the order must be cancelled, and nobody had asked for that yet. */
+    boolean recover() {
         // Even a settled order may have been settled by a write that the lost history dropped, and then made again
         // otherwise.
-        order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
+        raiseNumbers(order);
         order.tx().takeParked(order.subject().key());
         Acceptance.timeIn(ledger.calls()).ifPresent(order::learnAcceptedAt);
-        ledger.latestAuthorization()
-                .ifPresent(verdict -> order.changeUnseen(state -> state.paymentReference = verdict.getReceipt()));
-        // Each hold after the first took a replay.
-        order.changeUnseen(state -> state.replays =
-                state.replays.atLeast(ledger.holdsMade() - 1).withoutRenewal().withMayRenew(false));
-        switch (ruling) {
-            case Ruling.Confirmed _ -> confirm();
-            case Ruling.Cancelled _ -> cancel();
-            case Ruling.Rejected(Reason reason) -> reject(reason);
-            case Ruling.ToCancel _ -> awaitCancellation();
-            case Ruling.StaysOpen _ -> keepOpen();
+        order.changeUnseen(state -> {
+            state.paymentReference =
+                    ledger.latestAuthorization().map(Verdict::getReceipt).orElse(state.paymentReference);
+            // Each hold after the first took a replay.
+            state.replays = state.replays
+                    .atLeast(ledger.holdsMade() - 1)
+                    .withoutRenewal()
+                    .withMayRenew(false);
+        });
+
+        Ruling.endingOf(stored, ledger)
+                .filter(ending -> ending.status() != stored.status)
+                .ifPresent(this::end);
+        boolean toCancel = !order.state().isFinal()
+                && !Ruling.canGoOn(stored, PackedBasket.hasLines(order.subject().body()), note, ledger);
+        if (order.status() == Status.CONFIRMED) {
+            recoverCapture();
+        } else if (order.state().isFinal()) {
+            undo();
+        } else if (toCancel) {
+            awaitCancellation();
+        } else {
+            keepOpen();
         }
         if (!upgrade) {
             Restored.markHistory(order);
@@ -113,61 +124,67 @@ final class RecoveredOrder {
                 order.announceIfStuck();
             }
         }
-        announce(ruling);
-        Dispatches.recover(order, ledger);
+        if (order.status() == Status.CONFIRMED) {
+            recoverDispatch();
+        }
+        announce();
+
+        boolean unasked = toCancel && !order.awaitsNote();
+        if (unasked) {
+            Wishes.make(order, Decision.CANCELLED);
+        } else if (order.awaitsNote()) {
+            Wishes.ask(order);
+        }
         Refunds.recover(order, ledger.refunds());
         Shipments.recover(order, ShipmentNotes.shipmentsIn(ledger.calls()));
         if (ledger.hasNote(Decision.ERASED)) {
             ErasureNotes.recover(order);
         }
+        return unasked;
     }
 
-    private void announce(Ruling ruling) {
-        OrderState state = order.state();
-        String currency = PackedBasket.currency(order.subject().body());
-        order.publish(new OrderRecovered(plans.outcome(order.tx())
-                .setTotal(state.total)
-                .setCurrency(currency)
-                .setKeyDigest(order.acceptance())
-                .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
-                .setNewPaymentToken(note.getNewPaymentToken())
-                .setHoldExpiresAt(holdExpiresAt())
-                .setFree(state.free)
-                .build()));
-        // The steps have nothing left to do on these two, but a service that has been added may.
-        if (state.status != stored.status && state.status == Status.CONFIRMED) {
-            order.publish(new OrderConfirmed(state.total, currency));
-        } else if (state.status != stored.status && state.status == Status.CANCELLED) {
-            order.publish(new OrderCancelled(false));
+    private void end(Fact.Ending ending) {
+        if (stored.isFinal()) {
+            order.apply(new Fact.Reopened());
         }
-        if (order.awaitsNote()) {
-            Wishes.ask(order);
-        } else if (ruling instanceof Ruling.ToCancel) {
-            Wishes.make(order, Decision.CANCELLED);
-        }
+        dropLettersAndWish();
+        reach(furthestStep());
+        order.apply(ending);
     }
 
-    private void confirm() {
-        end(Status.CONFIRMED, Step.SHIPPING, state -> {
-            History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
-            state.charge = Charge.CHARGING;
-            state.trackingNumber =
-                    ledger.made(Effect.BOOKING).map(Verdict::getReceipt).orElse("");
-        });
-        if (stored.free) {
-            order.change(this::dropLettersAndWish);
-            return;
+    /** The furthest that any history can have shown. Each effect counts, even one that has been undone, since its answer may have come. */
+    private Step furthestStep() {
+        Step unreserved = ledger.holdsMade() > 0 || stored.free ? Step.STOCK : Step.PAYMENT;
+        Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : unreserved;
+        return stored.isFinal() || shown.getNumber() > stored.step.getNumber() ? shown : stored.step;
+    }
+
+    /** Takes the open order through the steps that it has missed. */
+    private void reach(Step step) {
+        if (step != Step.PAYMENT && !stored.free && !History.has(order.state(), Outcome.AUTHORIZED)) {
+            order.apply(new Fact.Authorized(holdExpiresAt(), order.state().paymentReference));
         }
-        boolean dismissed = stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED);
-        order.change(state -> {
-            if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
-                charged(state);
-            } else if (dismissed || (hasCaptureFailed() && ledger.openCall().isEmpty())) {
-                failCapture(state, dismissed);
-            } else {
-                awaitCapture(state);
-            }
-        });
+        if (step == Step.SHIPPING && !History.has(order.state(), Outcome.RESERVED)) {
+            order.apply(new Fact.Reserved());
+        }
+        order.apply(new Fact.Reached(step));
+    }
+
+    private void recoverCapture() {
+        if (stored.free || ledger.isCaptured() || stored.charge == Charge.CHARGED) {
+            dropLettersAndWish();
+            order.apply(new Fact.Captured());
+        } else if (stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED)) {
+            dropLettersAndWish();
+            order.apply(new Fact.CaptureFailed());
+            order.apply(new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
+        } else if (hasCaptureFailed() && ledger.openCall().isEmpty()) {
+            order.apply(new Fact.CaptureFailed());
+            DeadLetters.removeIf(order, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
+            parkCapture(Reason.PROVIDER_REFUSED, Holds.LAPSED);
+        } else {
+            awaitCapture();
+        }
     }
 
     /** An operator may have answered a failure with a new card that the restore has lost, so such an order is left out of the bulk replay. */
@@ -178,118 +195,37 @@ final class RecoveredOrder {
                 || ledger.wasHoldReplaced();
     }
 
-    private void awaitCapture(OrderState state) {
+    private void awaitCapture() {
         // A dismissal of a capture that an earlier recovery has parked stands, and its note is asked for again.
         if (!stored.wishes(Decision.DISMISSED) || ledger.openCall().isPresent()) {
-            dropLettersAndWish(state);
+            dropLettersAndWish();
         }
-        state.charge = Charge.CHARGING;
-        showHold(state);
-        plans.onLatest(Effect.HOLD, upgrade ? Action.CAPTURE : Action.PARK_CAPTURE);
+        order.apply(new Fact.CaptureResumed());
+        findHold(false);
         if (upgrade) {
-            return;
-        }
-        if (ledger.openCall().isEmpty()) {
-            DeadLetters.file(order, state, Step.PAYMENT, Restored.reason(order.tx()), Restored.ERROR, false);
+            plans.onLatest(Effect.HOLD, Action.CAPTURE);
+        } else if (ledger.openCall().isEmpty()) {
+            parkCapture(Restored.reason(order.tx()), Restored.ERROR);
         } else {
             // A capture that may yet execute can be neither dismissed nor given another card.
-            DeadLetters.file(order, state, Step.PAYMENT, Reason.PROCESSING_ERROR, CAPTURE_IN_DOUBT, false);
+            parkCapture(Reason.PROCESSING_ERROR, CAPTURE_IN_DOUBT);
         }
     }
 
-    private void charged(OrderState state) {
-        dropLettersAndWish(state);
-        if (state.charge != Charge.CHARGED) {
-            History.add(state, Step.PAYMENT, Outcome.CAPTURED, order.age());
-        }
-        state.charge = Charge.CHARGED;
-        state.hold = Hold.HELD;
-        state.trouble = state.trouble.withDismissed(false);
+    private void parkCapture(Reason reason, String error) {
+        DeadLetters.file(order, Step.PAYMENT, reason, error, false);
+        plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
     }
 
-    private void failCapture(OrderState state, boolean dismissed) {
-        if (state.charge != Charge.FAILED) {
-            History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
+    private void recoverDispatch() {
+        boolean givenUp = ledger.dismissedSteps().contains(Step.SHIPPING);
+        if (givenUp && !History.has(order.state(), Step.SHIPPING, Outcome.DISMISSED)) {
+            order.apply(new Fact.Dismissed(List.of(Step.SHIPPING)));
         }
-        state.charge = Charge.FAILED;
-        state.hold = Hold.UNKNOWN;
-        if (dismissed) {
-            dropLettersAndWish(state);
-            if (!state.trouble.dismissed()) {
-                History.add(state, Step.PAYMENT, Outcome.DISMISSED, order.age());
-            }
-            state.trouble = state.trouble.withDismissed(true);
-        } else {
-            DeadLetters.removeIf(
-                    order, state, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
-            DeadLetters.file(order, state, Step.PAYMENT, Reason.PROVIDER_REFUSED, Holds.LAPSED, false);
-            plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
+        if (!givenUp && ledger.dispatch().isEmpty() && ledger.bookingAwaitedDispatch()) {
+            order.change(state -> state.awaitsDispatch = true);
         }
-    }
-
-    private void cancel() {
-        end(Status.CANCELLED, furthestStep(), state -> {
-            History.add(state, state.step, Outcome.CANCELLED, order.age());
-            state.reason = ledger.reasonOfCancellation();
-        });
-        undo();
-    }
-
-    private void reject(Reason reason) {
-        if (reason == Reason.OUT_OF_STOCK && ledger.wasFoundSoldOut() && ledger.holdsMade() == 0) {
-            end(Status.REJECTED, Step.PAYMENT, state -> Rejections.soldOutBeforeHold(order, state));
-            undo();
-            return;
-        }
-        Step step = switch (reason) {
-            case UNDELIVERABLE -> Step.SHIPPING;
-            case OUT_OF_STOCK -> Step.STOCK;
-            default -> Step.PAYMENT;
-        };
-        end(Status.REJECTED, step, state -> {
-            state.reason = reason;
-            if (step == Step.PAYMENT) {
-                History.add(state, step, Outcome.DECLINED, order.age());
-                state.declineCode =
-                        ledger.latestAuthorization().map(Verdict::getCode).orElse("");
-            } else {
-                Outcome outcome = step == Step.STOCK ? Outcome.OUT_OF_STOCK : Outcome.UNDELIVERABLE;
-                History.stepEnded(state, step, outcome, order.age());
-            }
-        });
-        undo();
-    }
-
-    /** Gives the order its final status, unless it has that already. */
-    private void end(Status status, Step at, Consumer<OrderState> ending) {
-        if (stored.status == status) {
-            return;
-        }
-        if (stored.isFinal()) {
-            reopen();
-        }
-        reach(at);
-        order.change(state -> {
-            dropLettersAndWish(state);
-            state.status = status;
-            state.reason = Reason.NO_REASON;
-            ending.accept(state);
-        });
-    }
-
-    /** The copy holds an ending that the cluster dropped before anybody was told of it. */
-    private void reopen() {
-        order.change(state -> {
-            state.status = Status.PENDING;
-            state.step = Step.PAYMENT;
-            state.charge = Charge.UNCHARGED;
-            state.hold = Hold.UNKNOWN;
-            state.trackingNumber = "";
-            state.declineCode = "";
-            state.trouble = state.trouble.withDismissed(false);
-            state.history = History.EMPTY;
-            Attempts.restart(order.tx(), state);
-        });
+        ledger.dispatch().ifPresent(verdict -> order.apply(new Fact.Dispatched(verdict.getReceipt())));
     }
 
     /** Money and goods are released only once no booking exists, so while one stands the earlier steps wait for shipping's word. */
@@ -315,99 +251,83 @@ final class RecoveredOrder {
         }
         plans.undoAtWarehouse();
         plans.undoAfterBooking(Effect.HOLD);
-        order.change(state -> {
-            DeadLetters.removeIf(order, state, letter -> !wished.contains(letter.getStep()));
-            state.trouble = wished.isEmpty()
-                    ? state.trouble.withoutWish()
-                    : state.trouble.withWish(new Wish(Decision.DISMISSED, wished));
-            if (ledger.isHoldReleased() && !holdIsDenied) {
-                release(state);
-            } else if (!state.trouble.dismissed()) {
-                showHold(state);
-            }
-            Wishes.showDismissed(order, state, lost);
-        });
+
+        DeadLetters.removeIf(order, letter -> !wished.contains(letter.getStep()));
+        order.change(state -> state.trouble = wished.isEmpty()
+                ? state.trouble.withoutWish()
+                : state.trouble.withWish(new Wish(Decision.DISMISSED, wished)));
+        boolean released = ledger.isHoldReleased() && !holdIsDenied;
+        if (released || !ended.trouble.dismissed()) {
+            findHold(released);
+        }
+        order.apply(new Fact.Dismissed(lost));
     }
 
     private void awaitCancellation() {
-        EFFECTS.forEach(plans::keep);
-        reach(furthestStep());
-        order.change(state -> {
-            // The order may have been stuck without a hold here, and replayed in another history.
-            if (state.hold == Hold.NONE && ledger.standing(Effect.HOLD).isPresent()) {
-                showHold(state);
-            }
-            // Until the cancellation has its note, an order that has read stuck must not read pending again.
-            if (!upgrade) {
-                Progress.stick(order, state, Restored.reason(order.tx()));
-            }
-        });
+        Stream.of(Effect.values()).forEach(plans::keep);
+        reachOpen(furthestStep());
+        // Until the cancellation has its note, an order that has read stuck must not read pending again.
+        if (!upgrade) {
+            order.apply(new Fact.Stuck(Restored.reason(order.tx())));
+        }
     }
 
     private void keepOpen() {
         Step due = upgrade && stored.status == Status.STUCK ? stored.step : furthestStep();
-        Effect effect = EFFECTS.get(due.getNumber());
-        EFFECTS.subList(stored.free ? Step.STOCK_VALUE : Step.PAYMENT_VALUE, due.getNumber())
+        Stream.of(Effect.values())
+                .limit(due.getNumber())
+                .filter(made -> made != Effect.HOLD || !stored.free)
                 .forEach(made -> plans.onLatest(made, Action.KEEP));
-        reach(due);
-        order.change(state -> {
-            if (due != Step.PAYMENT) {
-                showHold(state);
-            }
-            if (upgrade && stored.isMoving()) {
-                DeadLetters.removeAll(order, state);
-                Attempts.carryOn(order.tx(), state);
-                // An order that has been failing at this step says why until its next call is answered.
+        reachOpen(due);
+        if (upgrade && stored.isMoving()) {
+            DeadLetters.removeAll(order);
+            // An order that has been failing at this step says why until its next call is answered.
+            order.change(state -> {
+                Attempts.carryOn(state);
                 state.reason = due == stored.step ? stored.reason : Reason.NO_REASON;
-                plans.call(effect);
-            } else {
-                park(state, due, effect);
-                plans.park(effect);
-            }
-        });
+            });
+            plans.call(Effect.of(due));
+        } else {
+            park(due);
+        }
+    }
+
+    private void reachOpen(Step step) {
+        reach(step);
+        if (step != Step.PAYMENT) {
+            findHold(ledger.holdsMade() > 0 && ledger.isHoldReleased());
+        }
     }
 
     /**
      * An order that was stuck already keeps its reason, and so stays out of the bulk replay, unless a lost replay has taken it further. It
      * can also reach the next step with no replay, if the call that it gave up in doubt had executed.
      */
-    private void park(OrderState state, Step due, Effect effect) {
-        DeadLetters.removeIf(order, state, letter -> letter.getStep() != due || !letter.getForward());
+    private void park(Step due) {
+        DeadLetters.removeIf(order, letter -> letter.getStep() != due || !letter.getForward());
         boolean wasLeftStuck = stored.status == Status.STUCK && (due == stored.step || !note.getWentOn());
-        Reason reason = state.trouble.letters().stream()
+        Reason reason = order.state().trouble.letters().stream()
                 .map(Letter::getReason)
                 .findFirst()
                 .orElse(wasLeftStuck ? stored.reason : Restored.reason(order.tx()));
-        DeadLetters.file(order, state, due, reason, Restored.ERROR, true);
-        Progress.stick(order, state, reason);
-        state.reason = reason;
-        boolean clean = ledger.openCall().isEmpty() && ledger.standing(effect).isEmpty();
-        state.trouble = state.trouble.withParkedClean(clean);
+        boolean clean =
+                ledger.openCall().isEmpty() && ledger.standing(Effect.of(due)).isEmpty();
+        DeadLetters.file(order, due, reason, Restored.ERROR, true);
+        order.changeUnseen(state -> state.reason = reason);
+        order.apply(new Fact.Parked(due, reason, clean));
         if (due == Step.PAYMENT && !clean) {
-            state.hold = Hold.UNKNOWN;
-        } else if (due == Step.PAYMENT || (ledger.holdsMade() > 0 && ledger.isHoldReleased())) {
-            release(state);
+            order.apply(new Fact.HoldFound(Hold.UNKNOWN, stored.holdExpiresAt));
         }
+        plans.park(Effect.of(due));
     }
 
-    /** The furthest that any history can have shown. Each effect counts, even one that has been undone, since its answer may have come. */
-    private Step furthestStep() {
-        Step unreserved = ledger.holdsMade() > 0 || stored.free ? Step.STOCK : Step.PAYMENT;
-        Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : unreserved;
-        return stored.isFinal() || shown.getNumber() > stored.step.getNumber() ? shown : stored.step;
-    }
-
-    /** Takes the open order through the steps that it has lost. */
-    private void reach(Step step) {
-        order.change(state -> {
-            if (step != Step.PAYMENT && !state.free && !History.has(state, Outcome.AUTHORIZED)) {
-                History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
-            }
-            if (step == Step.SHIPPING && !History.has(state, Outcome.RESERVED)) {
-                History.stepEnded(state, Step.STOCK, Outcome.RESERVED, order.age());
-            }
-            Progress.reach(order, state, step);
-        });
+    private void findHold(boolean released) {
+        if (released && stored.hold != Hold.NONE && ledger.holdsMade() > 0) {
+            order.apply(new Fact.HoldReleased());
+        }
+        boolean live = ledger.standing(Effect.HOLD).isPresent()
+                && !(order.knowsProviderTime() && Holds.hasExpired(holdExpiresAt(), order.providerMillis()));
+        order.apply(new Fact.HoldFound(released ? Hold.NONE : live ? Hold.HELD : Hold.UNKNOWN, holdExpiresAt()));
     }
 
     private long holdExpiresAt() {
@@ -416,23 +336,26 @@ final class RecoveredOrder {
                 : ledger.standing(Effect.HOLD).map(Verdict::getExpiresAt).orElse(Holds.GONE);
     }
 
-    private void showHold(OrderState state) {
-        state.holdExpiresAt = holdExpiresAt();
-        boolean live = ledger.standing(Effect.HOLD).isPresent()
-                && !(order.knowsProviderTime() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis()));
-        state.hold = live ? Hold.HELD : Hold.UNKNOWN;
-    }
-
-    private void release(OrderState state) {
-        if (stored.hold != Hold.NONE && state.hold != Hold.NONE && ledger.holdsMade() > 0) {
-            History.add(state, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
-        }
-        state.hold = Hold.NONE;
-    }
-
     /** The providers' records have overruled any wish, or carried it out. What a dead letter had parked is tried again. */
-    private void dropLettersAndWish(OrderState state) {
-        DeadLetters.removeAll(order, state);
-        state.trouble = state.trouble.withoutWish();
+    private void dropLettersAndWish() {
+        DeadLetters.removeAll(order);
+        order.change(state -> state.trouble = state.trouble.withoutWish());
+    }
+
+    private void announce() {
+        OrderState state = order.state();
+        order.publish(new OrderRecovered(plans.outcome(order.tx())
+                .setTotal(state.total)
+                .setCurrency(order.currency())
+                .setKeyDigest(order.acceptance())
+                .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
+                .setNewPaymentToken(note.getNewPaymentToken())
+                .setHoldExpiresAt(holdExpiresAt())
+                .setFree(state.free)
+                .build()));
+        // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do
+        // on a new ending, but a service that has been added may act on it.
+        boolean isNews = state.status != stored.status && state.status != Status.REJECTED;
+        OrderSaga.ask(order, Lifecycle.owed(state) & (isNews ? ~0 : Lifecycle.DISPATCH), false);
     }
 }

@@ -1,67 +1,72 @@
 package larkspur.intake.recovery;
 
+import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.v1.Reason;
+import larkspur.intake.orders.Fact;
+import larkspur.intake.orders.Fact.Ending;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
+import larkspur.spi.v1.Verdict;
 
-/** What becomes of an order in a recovery. */
-public sealed interface Ruling {
-    record Confirmed() implements Ruling {}
-
-    /** It is cancelled, and undone. */
-    record Cancelled() implements Ruling {}
-
-    /** It is rejected, and undone. */
-    record Rejected(Reason reason) implements Ruling {}
-
-    /** It can't go on. It is cancelled once a provider has a note of that. */
-    record ToCancel() implements Ruling {}
-
-    /** It stays open at the step after its last effect. */
-    record StaysOpen() implements Ruling {}
+/** Reads from the providers' records how an order has ended. */
+final class Ruling {
+    private Ruling() {}
 
     /**
-     * What the shard has of the order. One that it had lost is pending.
+     * The first row that matches wins, even over the stored status, since a copy can hold a write that the cluster then dropped.
      *
-     * @param canGoOn it has its basket, and nobody has asked to cancel it
-     * @param keyContested a listed order has the same idempotency key
+     * @param stored what the shard has of the order. One that it had lost is pending
+     * @return nothing if the order is open, or keeps a rejection that the providers no longer show
      */
-    record Stored(Status status, Reason reason, boolean charged, boolean canGoOn, boolean keyContested) {}
-
-    /** The first row that matches wins, even over the stored status, since a copy can hold a write that the cluster then dropped. */
-    static Ruling of(Stored order, Ledger ledger) {
-        if (ledger.wasCaptureAsked() || order.charged) {
-            return new Confirmed();
+    static Optional<Ending> endingOf(OrderState stored, Ledger ledger) {
+        if (ledger.wasCaptureAsked() || stored.charge == Charge.CHARGED) {
+            return Optional.of(confirmation(ledger));
         }
         // Releases before notes told the customer first.
-        if (ledger.hasNote(Decision.CANCELLED) || order.status == Status.CANCELLED) {
-            return new Cancelled();
+        if (ledger.hasNote(Decision.CANCELLED) || stored.status == Status.CANCELLED) {
+            return Optional.of(new Fact.Cancelled(ledger.reasonOfCancellation()));
         }
         if (ledger.isRefused(Effect.HOLD)) {
-            return new Rejected(Reason.PAYMENT_DECLINED);
+            return ledger.latestAuthorization()
+                    .map(decline -> new Fact.Declined(decline.getReceipt(), decline.getCode()));
+        }
+        if (ledger.wasFoundSoldOut() && ledger.holdsMade() == 0) {
+            return Optional.of(new Fact.SoldOut());
         }
         if (ledger.isRefused(Effect.RESERVATION) || ledger.wasFoundSoldOut()) {
-            return new Rejected(Reason.OUT_OF_STOCK);
+            return Optional.of(new Fact.OutOfStock());
         }
         if (ledger.isRefused(Effect.BOOKING)) {
-            return new Rejected(Reason.UNDELIVERABLE);
+            return Optional.of(new Fact.Undeliverable());
         }
         // The only trace of a cancellation by release 0.1.0 or 0.2.0.
-        if (ledger.wasUndoneAtWarehouse() && order.status != Status.REJECTED) {
-            return new Cancelled();
+        if (ledger.wasUndoneAtWarehouse() && stored.status != Status.REJECTED) {
+            return Optional.of(new Fact.Cancelled(Reason.NO_REASON));
         }
-        if (ledger.standing(Effect.BOOKING).isPresent() || order.status == Status.CONFIRMED) {
-            return new Confirmed();
-        }
-        if (order.status == Status.REJECTED) {
-            return new Rejected(order.reason);
+        if (ledger.standing(Effect.BOOKING).isPresent() || stored.status == Status.CONFIRMED) {
+            return Optional.of(confirmation(ledger));
         }
         // Only a finished order can be erased, and the providers have deleted the calls that say how this one ended.
-        if (ledger.hasNote(Decision.ERASED)) {
-            return new Cancelled();
+        if (ledger.hasNote(Decision.ERASED) && stored.status != Status.REJECTED) {
+            return Optional.of(new Fact.Cancelled(Reason.NO_REASON));
         }
-        boolean keyTaken = order.keyContested && !ledger.hasAnyEffect();
-        return order.canGoOn && !keyTaken ? new StaysOpen() : new ToCancel();
+        return Optional.empty();
+    }
+
+    /** An open order is cancelled unless it has its basket, nobody has asked to cancel it, and no other order has a better right to its key. */
+    static boolean canGoOn(OrderState stored, boolean hasBasket, RecoveryNote note, Ledger ledger) {
+        return hasBasket
+                && !note.getWasArchived()
+                && !stored.wishes(Decision.CANCELLED)
+                && (!note.getKeyContested() || ledger.hasAnyEffect());
+    }
+
+    private static Ending confirmation(Ledger ledger) {
+        return new Fact.Confirmed(
+                ledger.made(Effect.BOOKING).map(Verdict::getReceipt).orElse(""), ledger.bookingAwaitedDispatch());
     }
 }

@@ -49,7 +49,7 @@ public final class StepPlans {
 
     /** An operator has settled these steps' undos by other means, so they are not sent again, and nothing waits for them. */
     public void dismiss(Collection<Step> steps) {
-        steps.forEach(step -> dismissed.add(List.of(Effect.values()).get(step.getNumber())));
+        steps.forEach(step -> dismissed.add(Effect.of(step)));
     }
 
     /** The provider has no record of it, so the step undoes it by the key that it remembers. */

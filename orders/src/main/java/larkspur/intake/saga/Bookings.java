@@ -4,24 +4,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import larkspur.events.Holds;
-import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Attempts;
-import larkspur.intake.orders.History;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.intake.v1.Status;
 import larkspur.spi.Message;
 
 /** Decides what the news of a booked shipment does: it confirms the order, waits for the provider's time, or is parked. */
 final class Bookings {
     /** If payment stays silent for so long, the warehouse's time must do. An outage there makes no booked order stuck. */
     private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private static final Fact REACHED = new Fact.Reached(Step.SHIPPING);
 
     private Bookings() {}
 
@@ -40,19 +38,17 @@ final class Bookings {
                 && news.deferredMillis(order.tx().elapsedMillis()) < PATIENCE.toMillis()) {
             awaitTime(order, news);
         } else if (Replays.mayRenew(order) && Holds.needsRenewal(expiresAt, order.providerMillis())) {
-            order.change(state -> Progress.reach(order, state, Step.SHIPPING));
+            OrderSaga.advance(order, REACHED);
             Replays.renew(order, List.of(), List.of(news.setAside()));
         } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
-            confirm(order, booked);
+            OrderSaga.advance(order, new Fact.Confirmed(booked.trackingNumber(), booked.awaitsDispatch()));
         } else {
             park(order, news, expiresAt);
         }
     }
 
     private static void awaitTime(StoredOrder order, Message news) {
-        if (order.state().step != Step.SHIPPING) {
-            order.change(state -> Progress.reach(order, state, Step.SHIPPING));
-        }
+        OrderSaga.advance(order, REACHED);
         Attempts.stopBlaming(order, Step.SHIPPING);
         order.tx().defer(news);
     }
@@ -60,24 +56,9 @@ final class Bookings {
     /** Keeps the news for a replay, which renews the hold. */
     private static void park(StoredOrder order, Message news, long expiresAt) {
         order.tx().park(news);
-        order.change(state -> {
-            state.holdExpiresAt = expiresAt;
-            DeadLetters.file(order, state, Step.DONE, Reason.HOLD_EXPIRED, Holds.EXPIRED, false);
-            Progress.reach(order, state, Step.SHIPPING);
-            Progress.stick(order, state, Reason.HOLD_EXPIRED);
-        });
-    }
-
-    private static void confirm(StoredOrder order, ShipmentBooked booked) {
-        order.change(state -> {
-            History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
-            state.status = Status.CONFIRMED;
-            state.reason = Reason.NO_REASON;
-            state.charge = Charge.CHARGING;
-            state.trackingNumber = booked.trackingNumber();
-            state.awaitsDispatch = booked.awaitsDispatch();
-        });
-        order.publish(new OrderConfirmed(order.state().total, order.currency()));
-        Dispatches.askIfOwed(order);
+        order.changeUnseen(state -> state.holdExpiresAt = expiresAt);
+        DeadLetters.file(order, Step.DONE, Reason.HOLD_EXPIRED, Holds.EXPIRED, false);
+        OrderSaga.advance(order, REACHED);
+        OrderSaga.advance(order, new Fact.Stuck(Reason.HOLD_EXPIRED));
     }
 }

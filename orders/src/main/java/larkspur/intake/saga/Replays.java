@@ -19,7 +19,7 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.letters.DeadLetters;
-import larkspur.intake.orders.Attempts;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.History;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Renewal;
@@ -51,7 +51,7 @@ final class Replays {
         if (letters.remove(Step.DONE) != null) {
             for (Envelope event : order.tx().takeParked(order.subject().key())) {
                 // Handed to intake again, news that a step has parked would only call for a second replay.
-                Progress.letterIn(order, event)
+                OrderSaga.letterIn(order, event)
                         .ifPresentOrElse(
                                 letter -> letters.merge(
                                         letter.getStep(), letter, (filed, _) -> filed.getForward() ? filed : letter),
@@ -64,29 +64,20 @@ final class Replays {
                 letters.values().stream().anyMatch(letter -> Dispatches.isRefusal(order.state(), letter));
         boolean mayRenew = stuck && !order.state().isRenewing();
         boolean renew = mayRenew && needsRenewal(order, letters.values(), own);
-        order.change(state -> {
-            DeadLetters.removeAll(order, state);
-            if (!state.isSettled()) {
-                History.add(state, state.step, Outcome.REPLAYED, order.age());
-            }
-            if (stuck) {
-                state.status = Status.REPLAYING;
-                state.replays = state.replays.next();
-                // A replay at payment makes its one hold there.
-                state.replays = state.replays.withMayRenew(mayRenew && state.step != Step.PAYMENT);
-                Attempts.restart(order.tx(), state);
-            } else if (state.status == Status.CONFIRMED && !state.isSettled() && letters.containsKey(Step.PAYMENT)) {
-                // Payment makes one hold in each replay, should the capture find the last one gone.
-                state.replays = state.replays.next();
-            }
-            if (!renew) {
-                letters.values().forEach(letter -> showAhead(state, letter.getStep(), stuck && letter.getForward()));
-            }
-        });
+        DeadLetters.removeAll(order);
+        OrderSaga.advance(order, new Fact.Replayed(mayRenew, letters.containsKey(Step.PAYMENT)));
         if (renew) {
             letters.remove(Step.PAYMENT);
             renew(order, List.copyOf(letters.values()), own);
             return;
+        }
+        for (Letter letter : letters.values()) {
+            if (stuck && letter.getForward()) {
+                OrderSaga.advance(order, new Fact.Resumed(letter.getStep()));
+            }
+            if (letter.getStep() == Step.PAYMENT) {
+                OrderSaga.advance(order, new Fact.CaptureResumed());
+            }
         }
         own.forEach(order.tx()::redeliver);
         Refunds.replay(order);
@@ -129,12 +120,9 @@ final class Replays {
 
     /** The charge never reads failed meanwhile, or the shop might collect the money by other means too. */
     static void payUnasked(StoredOrder order) {
-        order.change(state -> {
-            History.add(state, state.step, Outcome.REPLAYED, order.age());
-            state.replays = state.replays.next();
-            state.hold = Hold.UNKNOWN;
-            state.holdReplaced = true;
-        });
+        order.changeUnseen(state -> state.holdReplaced = true);
+        OrderSaga.advance(order, new Fact.HoldFound(Hold.UNKNOWN, 0));
+        OrderSaga.advance(order, new Fact.Replayed(false, true));
         announce(order, Step.PAYMENT, Scope.FOLLOW_UPS, false);
     }
 
@@ -146,36 +134,16 @@ final class Replays {
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
     static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
-        order.change(state -> {
-            state.replays = state.replays.renewing(
-                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList()));
-            state.trouble = state.trouble.withParkedClean(false);
-            Attempts.carryOn(order.tx(), state);
-            showAhead(state, Step.PAYMENT, true);
-        });
+        OrderSaga.advance(
+                order,
+                new Fact.RenewalBegan(new Renewal(
+                        parked, own.stream().map(Envelope::toByteString).toList())));
         announce(order, Step.PAYMENT, Scope.RENEW_HOLD, false);
     }
 
     static void renewed(StoredOrder order, HoldRenewed hold) {
-        if (order.state().isFinal()) {
-            if (order.state().charge == Charge.CHARGING) {
-                order.changeUnseen(state -> state.holdReplaced = true);
-            }
-            if (!hold.reference().equals(order.state().paymentReference)) {
-                order.change(state -> state.paymentReference = hold.reference());
-            }
-            return;
-        }
         Renewal renewal = order.state().replays.renewal();
-        order.change(state -> {
-            state.hold = Hold.HELD;
-            state.holdExpiresAt = hold.holdExpiresAt();
-            state.paymentReference = hold.reference();
-            state.replays = state.replays.resumed().withoutRenewal();
-            if (state.isMoving()) {
-                Attempts.carryOn(order.tx(), state);
-            }
-        });
+        OrderSaga.advance(order, new Fact.HoldRenewed(hold.holdExpiresAt(), hold.reference()));
         if (renewal != null && order.state().isUndecided()) {
             renewal.events().forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
             for (Letter letter : renewal.steps()) {
@@ -212,18 +180,5 @@ final class Replays {
         boolean knowsExpiry = step != Step.PAYMENT && (renewed || state.holdExpiresAt != 0);
         order.publish(
                 new Replayed(step, scope, knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
-    }
-
-    /** What the replay may send to a provider shows before it can be sent. */
-    private static void showAhead(OrderState state, Step step, boolean resumes) {
-        if (resumes) {
-            state.replays = state.replays.resumed();
-        }
-        if (step == Step.PAYMENT && resumes) {
-            state.hold = Hold.UNKNOWN;
-        }
-        if (step == Step.PAYMENT && state.charge == Charge.FAILED) {
-            state.charge = Charge.CHARGING;
-        }
     }
 }

@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
+import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -57,9 +58,7 @@ public final class StockChecks {
                 passToPayment(order, token);
             } else {
                 noteOutOfStock(order);
-                if (order.state().isUndecided()) {
-                    order.change(state -> Rejections.soldOutBeforeHold(order, state));
-                }
+                OrderSaga.advance(order, new Fact.SoldOut());
             }
         });
     }

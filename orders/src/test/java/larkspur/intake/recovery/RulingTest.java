@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
-import larkspur.events.v1.Reason;
+import larkspur.intake.orders.Fact;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Verdict;
@@ -26,82 +29,86 @@ class RulingTest {
     void anyCaptureConfirmsWhateverElseIsShown(String capture) {
         String calls = BOOKED + " void:nothing:cancelled " + capture + " authorize:declined unbook:unbooked";
 
-        assertThat(rule(Status.CANCELLED, calls)).isEqualTo(new Ruling.Confirmed());
+        assertThat(rule(Status.CANCELLED, calls)).containsInstanceOf(Fact.Confirmed.class);
     }
 
     @ParameterizedTest
     @CsvSource({"void:nothing:cancelled", "unbook:nothing:cancelled", "unbook::cancelled", "void:voided:1000001"})
     void aCancellationsNoteOrOldMarkCancelsEvenABookedOrDeclinedOrder(String note) {
-        assertThat(rule(Status.CONFIRMED, BOOKED + " " + note)).isEqualTo(new Ruling.Cancelled());
-        assertThat(rule(Status.STUCK, "authorize:declined " + note)).isEqualTo(new Ruling.Cancelled());
+        assertThat(rule(Status.CONFIRMED, BOOKED + " " + note)).containsInstanceOf(Fact.Cancelled.class);
+        assertThat(rule(Status.STUCK, "authorize:declined " + note)).containsInstanceOf(Fact.Cancelled.class);
     }
 
     @Test
     void anErasedOrderWhoseOtherCallsAreDeletedIsNeverOpenAgain() {
-        assertThat(rule(Status.PENDING, "void:nothing:erased")).isEqualTo(new Ruling.Cancelled());
-        assertThat(rule(Status.PENDING, BOOKED + " void:nothing:erased")).isEqualTo(new Ruling.Confirmed());
-        assertThat(rule(Status.CONFIRMED, "void:nothing:erased")).isEqualTo(new Ruling.Confirmed());
+        assertThat(rule(Status.PENDING, "void:nothing:erased")).containsInstanceOf(Fact.Cancelled.class);
+        assertThat(rule(Status.PENDING, BOOKED + " void:nothing:erased")).containsInstanceOf(Fact.Confirmed.class);
+        assertThat(rule(Status.CONFIRMED, "void:nothing:erased")).containsInstanceOf(Fact.Confirmed.class);
     }
 
     @Test
     void anOrderThatAnEarlierReleaseCancelledBeforeAnyCallStaysCancelled() {
-        assertThat(rule(Status.CANCELLED, BOOKED)).isEqualTo(new Ruling.Cancelled());
+        assertThat(rule(Status.CANCELLED, BOOKED)).containsInstanceOf(Fact.Cancelled.class);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "authorize:declined, PAYMENT_DECLINED",
-        BOOKED + " void:voided authorize:declined, PAYMENT_DECLINED",
-        BOOKED + " void:voided authorize:declined unbook:unbooked:3000001, PAYMENT_DECLINED",
-        "authorize:authorized reserve:out_of_stock, OUT_OF_STOCK",
-        "authorize:authorized reserve:reserved book:undeliverable release:released, UNDELIVERABLE"
+        "authorize:declined, Declined",
+        BOOKED + " void:voided authorize:declined, Declined",
+        BOOKED + " void:voided authorize:declined unbook:unbooked:3000001, Declined",
+        "authorize:authorized reserve:out_of_stock, OutOfStock",
+        "check:out_of_stock, SoldOut",
+        "authorize:authorized reserve:reserved book:undeliverable release:released, Undeliverable"
     })
-    void aLatestDeclineOrARefusalByTheWarehouseRejects(String calls, Reason reason) {
-        assertThat(rule(Status.STUCK, calls)).isEqualTo(new Ruling.Rejected(reason));
+    void aLatestDeclineOrARefusalByTheWarehouseRejects(String calls, String expected) {
+        assertThat(rule(Status.STUCK, calls))
+                .map(ending -> ending.getClass().getSimpleName())
+                .contains(expected);
     }
 
     @Test
     void aDeclineThatALaterHoldHasFollowedRejectsNothing() {
         assertThat(rule(Status.PENDING, "authorize:declined authorize:authorized"))
-                .isEqualTo(new Ruling.StaysOpen());
+                .isEmpty();
     }
 
     @ParameterizedTest
     @CsvSource({"release:released", "unbook:nothing"})
     void anUndoAtTheWarehouseThatNoRefusalExplainsIsACancellationFromBeforeMarks(String undo) {
         assertThat(rule(Status.STUCK, "authorize:authorized reserve:reserved " + undo))
-                .isEqualTo(new Ruling.Cancelled());
+                .containsInstanceOf(Fact.Cancelled.class);
     }
 
     @ParameterizedTest
     @CsvSource({BOOKED, BOOKED + " void:voided", BOOKED + " void:nothing:dismissed"})
     void aBookingThatStandsConfirmsWhateverHasBecomeOfTheHold(String calls) {
-        assertThat(rule(Status.STUCK, calls)).isEqualTo(new Ruling.Confirmed());
+        assertThat(rule(Status.STUCK, calls)).containsInstanceOf(Fact.Confirmed.class);
     }
 
     @ParameterizedTest
     @CsvSource({"''", "authorize:", "authorize:authorized void:voided", "authorize:authorized reserve:reserved book:"})
     void anyOtherOrderStaysOpenUnlessItHasNoBasket(String calls) {
-        Ruling.Stored lost = new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false);
-
-        assertThat(rule(Status.STUCK, calls)).isEqualTo(new Ruling.StaysOpen());
-        assertThat(Ruling.of(lost, ledger(calls))).isEqualTo(new Ruling.ToCancel());
+        assertThat(rule(Status.STUCK, calls)).isEmpty();
+        assertThat(Ruling.canGoOn(new OrderState(), true, RecoveryNote.getDefaultInstance(), ledger(calls)))
+                .isTrue();
+        assertThat(Ruling.canGoOn(new OrderState(), false, RecoveryNote.getDefaultInstance(), ledger(calls)))
+                .isFalse();
     }
 
     @Test
     void anOrderWhoseKeyAnotherHasIsCancelledUnlessItWasAuthorized() {
-        Ruling.Stored contested = new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, true, true);
+        RecoveryNote contested = RecoveryNote.newBuilder().setKeyContested(true).build();
 
-        assertThat(Ruling.of(contested, ledger("authorize:"))).isEqualTo(new Ruling.ToCancel());
-        assertThat(Ruling.of(contested, ledger("authorize:authorized"))).isEqualTo(new Ruling.StaysOpen());
+        assertThat(Ruling.canGoOn(new OrderState(), true, contested, ledger("authorize:")))
+                .isFalse();
+        assertThat(Ruling.canGoOn(new OrderState(), true, contested, ledger("authorize:authorized")))
+                .isTrue();
     }
 
     @Test
     void anOrderThatHasEndedKeepsItsEndingIfTheProvidersShowNothing() {
-        Ruling.Stored rejected = new Ruling.Stored(Status.REJECTED, Reason.OUT_OF_STOCK, false, true, false);
-
-        assertThat(rule(Status.CONFIRMED, "")).isEqualTo(new Ruling.Confirmed());
-        assertThat(Ruling.of(rejected, ledger(""))).isEqualTo(new Ruling.Rejected(Reason.OUT_OF_STOCK));
+        assertThat(rule(Status.CONFIRMED, "")).containsInstanceOf(Fact.Confirmed.class);
+        assertThat(rule(Status.REJECTED, "")).isEmpty();
     }
 
     @ParameterizedTest
@@ -130,11 +137,13 @@ class RulingTest {
     @ParameterizedTest
     @EnumSource(names = {"PENDING", "STUCK", "REPLAYING"})
     void anOpenOrdersStatusDoesNotDecideItsEnding(Status status) {
-        assertThat(rule(status, BOOKED)).isEqualTo(new Ruling.Confirmed());
+        assertThat(rule(status, BOOKED)).containsInstanceOf(Fact.Confirmed.class);
     }
 
-    private static Ruling rule(Status status, String calls) {
-        return Ruling.of(new Ruling.Stored(status, Reason.NO_REASON, false, true, false), ledger(calls));
+    private static Optional<Fact.Ending> rule(Status status, String calls) {
+        OrderState stored = new OrderState();
+        stored.status = status;
+        return Ruling.endingOf(stored, ledger(calls));
     }
 
     private static Ledger ledger(String calls) {

@@ -1,0 +1,279 @@
+package larkspur.intake.saga;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import larkspur.events.Decision;
+import larkspur.events.Events;
+import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.DispatchAnswered;
+import larkspur.events.OrderEvent.DispatchWanted;
+import larkspur.events.OrderEvent.DuplicateBlocked;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.HoldReleased;
+import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.Noted;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.RefundAnswered;
+import larkspur.events.OrderEvent.RefusalConfirmed;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.OrderEvent.ShipmentNoted;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockChecked;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderWork;
+import larkspur.events.Reactions;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.changes.Refunds;
+import larkspur.intake.changes.Shipments;
+import larkspur.intake.changes.Wishes;
+import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.letters.RefusedUndos;
+import larkspur.intake.orders.Attempts;
+import larkspur.intake.orders.Fact;
+import larkspur.intake.orders.History;
+import larkspur.intake.orders.Lifecycle;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.spi.Message;
+import larkspur.spi.Transaction;
+import larkspur.spi.UnreadableException;
+import larkspur.spi.v1.Envelope;
+
+/**
+ * The saga as intake sees it. Each event becomes a {@link Fact}, {@link Lifecycle} moves the order by it, and intake publishes whatever
+ * the new state owes the steps.
+ *
+ * <pre>
+ * intake                  payment                 stock                   shipping
+ * OrderPlaced ──────────▶ authorize
+ *                         PaymentAuthorized ────▶ reserve
+ *                                                 StockReserved ────────▶ book
+ * confirmed ◀──────────────────────────────────────────────────────────── ShipmentBooked
+ * OrderConfirmed ───────▶ capture
+ * charged ◀────────────── PaymentCaptured
+ * DispatchWanted ───────────────────────────────────────────────────────▶ dispatch
+ *
+ * rejected ◀───────────── PaymentDeclined
+ * rejected ◀───────────── void ◀───────────────── OutOfStock
+ * rejected ◀───────────── void ◀───────────────── release ◀────────────── Undeliverable
+ *
+ * OrderCancelled ───────▶ PaymentStopped ───────▶ StockStopped ─────────▶ unbook
+ *                         void ◀───────────────── release ◀────────────── ShipmentCancelled
+ *
+ * stuck ◀──────────────── StepParked, from any step that has spent its retry budget
+ * Replayed ─────────────▶ that step goes on, after a new hold if the old one is at its end
+ * </pre>
+ */
+public final class OrderSaga {
+    /** An order can't end, or read stuck, without these. */
+    private static final Set<Integer> DECISIVE = Events.typesOf(List.of(
+            PaymentDeclined.class,
+            OutOfStock.class,
+            Undeliverable.class,
+            ShipmentBooked.class,
+            StepParked.class,
+            HoldRenewed.class));
+
+    private static final Fact RESERVED = new Fact.Reserved();
+
+    private final Reactions reactions = new Reactions();
+
+    public OrderSaga(Supplier<Duration> retryBudget, StockChecks checks) {
+        reactions.on(StockChecked.class, checks::checked);
+        on(
+                PaymentAuthorized.class,
+                (order, held) -> advance(order, new Fact.Authorized(held.holdExpiresAt(), held.reference())));
+        on(PaymentWaived.class, (order, _) -> advance(order, new Fact.Reached(Step.STOCK)));
+        on(StockReserved.class, (order, _) -> advance(order, RESERVED));
+        reactions.on(ShipmentBooked.class, Bookings::booked);
+        on(PaymentCaptured.class, (order, _) -> captured(order));
+        on(DispatchAnswered.class, Dispatches::answered);
+
+        on(
+                PaymentDeclined.class,
+                (order, decline) -> advance(order, new Fact.Declined(decline.reference(), decline.code())));
+        on(OutOfStock.class, (order, _) -> {
+            checks.noteOutOfStock(order);
+            advance(order, new Fact.OutOfStock());
+        });
+        on(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
+        onFresh(HoldReleased.class, (order, _) -> advance(order, new Fact.HoldReleased()));
+
+        on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
+        on(RefundAnswered.class, Refunds::answered);
+        on(ShipmentNoted.class, Shipments::noted);
+
+        reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
+        onFresh(StepDelayed.class, (order, delay) -> {
+            Attempts.noteBudget(order.tx(), retryBudget.get());
+            delayed(order, delay);
+        });
+        onFresh(StepParked.class, OrderSaga::parked);
+        reactions.on(FollowUpParked.class, OrderSaga::followUpParked);
+        on(RefusalConfirmed.class, RefusedUndos::confirmed);
+        on(HoldRenewed.class, Replays::renewed);
+        on(DuplicateBlocked.class, Duplicates::blocked);
+    }
+
+    public Reactions reactions() {
+        return reactions;
+    }
+
+    /** Applies the fact, and asks the steps for whatever the order has come to owe by it. */
+    public static void advance(StoredOrder order, Fact fact) {
+        int owedBefore = Lifecycle.owed(order.state());
+        boolean wasMoving = order.state().isMoving();
+        order.apply(fact);
+        int owed = Lifecycle.owed(order.state()) & ~owedBefore;
+        if ((owed & Lifecycle.UNDOING) != 0) {
+            DeadLetters.removeAll(order);
+            order.tx().takeParked(order.subject().key());
+        }
+        // Only a cancellation can end an order while a step is at work on it.
+        ask(order, owed, wasMoving && order.status() == Status.CANCELLED);
+    }
+
+    /**
+     * Publishes the events for these bits of {@link Lifecycle#owed}.
+     *
+     * @param moving see {@link OrderCancelled}
+     */
+    public static void ask(StoredOrder order, int owed, boolean moving) {
+        if ((owed & Lifecycle.CAPTURE) != 0) {
+            order.publish(new OrderConfirmed(order.state().total, order.currency()));
+        }
+        if ((owed & Lifecycle.DISPATCH) != 0) {
+            order.publish(new DispatchWanted(0));
+        }
+        if ((owed & Lifecycle.UNDOING) != 0) {
+            order.publish(new OrderCancelled(moving));
+        }
+    }
+
+    /** Intake itself could not handle an event. */
+    public static void parkedHere(Transaction tx, Message event, String error) {
+        StoredOrder order = StoredOrder.get(tx, event.subject());
+        // A cancellation is the way out for an order whose events fail. An open order has no other note, so the type
+        // says all.
+        if (event.type() == Events.typeOf(Noted.class) && order.state().wishes(Decision.CANCELLED)) {
+            Wishes.carryOut(order);
+            return;
+        }
+        Events.refuseToParkNote(event);
+        DeadLetters.file(order, Step.DONE, Reason.PROCESSING_ERROR, error, false);
+        if (DECISIVE.contains(event.type()) && !isStale(order, event.replay())) {
+            advance(order, new Fact.Stuck(Reason.PROCESSING_ERROR));
+        }
+    }
+
+    /** The dead letter that an event would file, if it can be read. */
+    static Optional<Letter> letterIn(StoredOrder order, Envelope envelope) {
+        try {
+            return switch (Events.open(new Message(order.subject(), envelope))) {
+                case StepParked parked
+                when !isStale(order, envelope.getReplay()) ->
+                    Optional.of(DeadLetters.letter(parked.step(), parked.reason(), true));
+                case FollowUpParked parked -> Optional.of(DeadLetters.letter(parked.step(), parked.reason(), false));
+                default -> Optional.empty();
+            };
+        } catch (UnreadableException _) {
+            return Optional.empty();
+        }
+    }
+
+    private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
+    }
+
+    /** For an event that a replay makes stale. A void from before one, say, tells nothing of the call that the replay makes. */
+    private <E extends OrderEvent> void onFresh(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        reactions.on(type, (work, event) -> {
+            StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+            if (!isStale(order, work.replay())) {
+                handler.accept(order, event);
+            }
+        });
+    }
+
+    private static boolean isStale(StoredOrder order, int replay) {
+        return replay < order.state().replays.resumedIn();
+    }
+
+    private static void captured(StoredOrder order) {
+        OrderState state = order.state();
+        if (state.replays.count() > 0 && History.has(state, Step.DONE, Outcome.REPLAYED) && hasMissedRenewal(order)) {
+            order.changeUnseen(next -> next.paymentReference = "");
+        }
+        // The event of a refusal may have crossed the replay that sent the call again.
+        DeadLetters.removeIf(
+                order, letter -> letter.getStep() == Step.PAYMENT && letter.getReason() == Reason.PROVIDER_REFUSED);
+        advance(order, new Fact.Captured());
+    }
+
+    /** Whether the event of a new hold has failed, so that the order still has the reference of the hold before it. */
+    private static boolean hasMissedRenewal(StoredOrder order) {
+        int renewed = Events.typeOf(HoldRenewed.class);
+        return order.tx().parked(order.subject().key()).stream().anyMatch(event -> event.getType() == renewed)
+                || order.tx().isRetrying(order.subject().key(), Set.of(renewed));
+    }
+
+    private static void delayed(StoredOrder order, StepDelayed delay) {
+        boolean awaited = order.state().isRenewing()
+                ? delay.step() == Step.PAYMENT
+                : delay.step().getNumber() >= order.state().step.getNumber();
+        if (order.state().isMoving() && awaited) {
+            advance(order, new Fact.Reached(delay.step()));
+            order.change(state -> Attempts.delay(order.tx(), state, delay));
+        }
+    }
+
+    private static void parked(StoredOrder order, StepParked parked) {
+        // The cancellation is on its way to that step, which then drops what it has parked.
+        if (order.status() == Status.CANCELLED) {
+            return;
+        }
+        if (parked.step() != Step.PAYMENT && parked.reason() == Reason.HOLD_EXPIRED && Replays.mayRenew(order)) {
+            advance(order, new Fact.Reached(parked.step()));
+            Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
+        } else {
+            DeadLetters.file(order, parked.step(), parked.reason(), parked.error(), true);
+            advance(order, new Fact.Parked(parked.step(), parked.reason(), parked.clean()));
+        }
+    }
+
+    private static void followUpParked(OrderWork work, FollowUpParked parked) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (parked.holdLapsed() && Replays.mayPayUnasked(order)) {
+            Replays.payUnasked(order);
+            return;
+        }
+        DeadLetters.file(order, parked.step(), parked.reason(), parked.error(), false);
+        // A later replay may have taken the capture up again.
+        if (parked.step() == Step.PAYMENT
+                && work.replay() >= order.state().replays.count()
+                && parked.reason() != Reason.PROCESSING_ERROR) {
+            advance(order, new Fact.CaptureFailed());
+        }
+        // A capture needs no such question, since the order reads charging while one may be under way.
+        if (parked.reason() == Reason.PROVIDER_REFUSED && order.status() != Status.CONFIRMED) {
+            RefusedUndos.query(order, parked.step());
+        }
+    }
+}
