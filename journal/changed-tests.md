@@ -735,6 +735,9 @@ The others are as strict, with two caveats: the two deleted tests leave their bu
 - `pages.test.js` no longer expects an alarm from a mocked second page of nodes; `ClusterJudgeTest` judges 1,000 nodes. It, `truth.test.js`, `RecoveryIT`, `BackupIT` and `MembershipIT` expect the findings' words, and the ITs wait for them.
 - One random seed in four now runs the health checks, and must end with no alarm but for failed refunds (`LastReport`). Those seeds therefore run differently than before.
 
+**A second reader** compared the browser tests with 0.5.0's, and accepts them. The ten deleted tests were of rules that no longer exist, and the test of a late reading now covers both requests.
+Two checks are weaker: no browser test shows a node's reason for waiting, or an alarm about a node on the second page. Both now come from the nodes' report, which the console shows unchanged. The reader did not compare `StatusTest`, `alerts-test.yml` or the three process tests.
+
 ### Older data and dead letters
 
 - `UpgradedLogTest`'s two expected failures demanded that a start tell an old log from the true one. `DataFolderTest` now demands that no such folder opens unconfirmed.

@@ -106,6 +106,19 @@ Not run: clock steps, a partial recovery, a cut network, and a customer with ten
 
 Poll `GET /v1/health` each second beside a sale, and look for `"status": "ok"` while any order, refund or note is not moving, or for a finding in a healthy cluster. Try faults with `match` or a small `share`, one region only, one node's network to a provider, an adapter that answers 200 with well-formed nonsense, a proxy that answers 404, a leader change in the middle of a fault, a split, a restore, a hung disk, and a backup or archive store that hangs without failing. Compare `/metrics` of all nodes with the report. Renew a provider's certificate without closing connections. Run `larkspur status --check` beside nodes of 0.5.0.
 
+**Tried** by a model that wrote none of it, on three real nodes at 9d097223 beside five orders a second, by `experiments/finds/health/all_clear.py`. It found no lasting false all-clear.
+
+| Fault | The first finding |
+|---|---|
+| One order's capture hangs | `work_late` after 16 s |
+| One order's booking is refused | `provider_failing` after 3 s. It lapsed as the retries spread out, so the all-clear returned for 3 s before `work_late` came at 16 s |
+| The voids and stock checks of six orders are refused, and a node is then killed and started | Critical within 1 s, and in every report across the restart |
+| The warehouse is frozen | `provider_down` after 7 s, which the nodes' `/metrics` had too |
+| One order's dispatch is answered with garbage | None. A look-up should have settled it, but the order was not read afterwards |
+| A split | `group_unreported` for a moment, while a new shard had not been read yet |
+
+After the voids' fault ended, `work_late` stood for another 47 s, which is their backoff. A proxy's 404, well-formed nonsense, a hung disk or store, a restore, certificates and nodes of 0.5.0 were not tried.
+
 ## Older data and dead letters
 
 - Start this release on version-4 folders while nodes of 0.4.0 or 0.5.0 start later. Run `migrate` with and without the mounts.
