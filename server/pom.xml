@@ -41,6 +41,11 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.standardwebhooks</groupId>
+      <artifactId>standardwebhooks</artifactId>
+      <version>1.3.0</version>
+    </dependency>
+    <dependency>
       <groupId>com.nimbusds</groupId>
       <artifactId>nimbus-jose-jwt</artifactId>
     </dependency>
@@ -162,6 +167,7 @@
             <configuration>
               <includes>
                 <include>**/OpenApi.class</include>
+                <include>**/Receiver*.class</include>
               </includes>
             </configuration>
           </execution>

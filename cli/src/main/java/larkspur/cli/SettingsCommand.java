@@ -42,7 +42,7 @@ final class SettingsCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME=VALUE",
             description =
-                    "As in backlog-limit=9000000. An empty value, as in allowed-origins=, clears a list. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties names a file.")
+                    "As in backlog-limit=9000000. An empty value, as in allowed-origins=, clears a list. The value - is read from a line of standard input, which keeps a key off the command line. feed-properties and staff-jwks name a file.")
     private List<String> changes = new ArrayList<>();
 
     @Override
@@ -79,7 +79,9 @@ final class SettingsCommand implements Callable<Integer> {
             }
             texts.put(
                     name,
-                    name.equals("feed_properties") && !text.isEmpty() ? Files.readString(Typed.path(text)) : text);
+                    name.matches("feed_properties|staff_jwks") && !text.isEmpty()
+                            ? Files.readString(Typed.path(text))
+                            : text);
         }
         return texts;
     }

@@ -14,6 +14,7 @@ public record AcceptedKeys(
         List<String> storefront,
         List<String> operator,
         List<String> token,
+        StaffSettings staff,
         List<String> settings,
         Supplier<Optional<String>> doubt,
         Supplier<Freshness> freshness) {
@@ -29,7 +30,13 @@ public record AcceptedKeys(
 
     public static AcceptedKeys of(Keys keys) {
         return new AcceptedKeys(
-                keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty, () -> Freshness.FRESH);
+                keys.storefront(),
+                keys.operator(),
+                keys.token(),
+                StaffSettings.NONE,
+                List.of(),
+                Optional::empty,
+                () -> Freshness.FRESH);
     }
 
     /** Leaves the keys out, so that it can be logged. */

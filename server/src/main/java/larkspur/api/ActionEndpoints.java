@@ -97,7 +97,10 @@ final class ActionEndpoints {
     }
 
     private static void writeChange(JsonGenerator json, SettingsAccess.Change change) {
-        write(json, Action.newBuilder().setAt(change.atMillis()).build(), change.verb());
+        write(
+                json,
+                Action.newBuilder().setAt(change.atMillis()).setBy(change.by()).build(),
+                change.verb());
         switch (change.verb()) {
             case "set" -> json.writeStringProperty("settings", String.join(",", change.names()));
             case "split" -> json.writeNumberProperty("shards", change.number());
@@ -120,6 +123,7 @@ final class ActionEndpoints {
     private static void write(JsonGenerator json, Action action, String verb) {
         Json.time(json, "at", action.getAt());
         json.writeStringProperty("verb", verb);
+        Json.text(json, "by", action.getBy());
         Json.text(json, "customer", action.getOrder().getCustomer());
         Json.text(json, "order", action.getOrder().getId());
         Json.text(json, "job", action.getJob().getId());

@@ -3,6 +3,7 @@ package larkspur.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.JsonBuffer;
@@ -36,6 +37,9 @@ final class Call {
     private boolean operators;
     private boolean bodyRead;
     private boolean secretHolders;
+    private boolean customers;
+    private String author = "";
+    private StaffTokens.@Nullable Member member;
     private long heldNanos;
     private @Nullable Runnable lastCheck;
     private Runnable onAnswered = () -> {};
@@ -103,9 +107,46 @@ final class Call {
         operators = true;
     }
 
-    /** Whether it came with the operator's key. */
+    /** Whether it came with the operator's key, or from a member of staff. */
     boolean isOperators() {
         return operators;
+    }
+
+    void markAsStaffs(StaffTokens.Member who) {
+        member = who;
+        operators = true;
+    }
+
+    Optional<StaffTokens.Member> member() {
+        return Optional.ofNullable(member);
+    }
+
+    void markAsCustomers() {
+        customers = true;
+    }
+
+    /** Whether it came with a customer's token. */
+    boolean isCustomers() {
+        return customers;
+    }
+
+    /** Has the records name its sender. It throws a {@link Problem} for a bad name. */
+    void recordAuthor() {
+        author = sender();
+    }
+
+    /** Who the records name for it, or empty. */
+    String author() {
+        return author;
+    }
+
+    /** Who has sent it, as {@link Authors} spells that. */
+    String sender() {
+        if (member != null) {
+            return Authors.ofStaff(member.name());
+        }
+        return Authors.ofKey(
+                secretHolders ? Authors.CLUSTER_SECRET : operators ? Authors.OPERATOR : Authors.STOREFRONT, headers());
     }
 
     void markAsSecretHolders() {
@@ -157,6 +198,10 @@ final class Call {
 
     String customer() {
         return Customers.check(path.get(customerIndex));
+    }
+
+    String segment(int index) {
+        return path.get(index);
     }
 
     String id() {

@@ -26,8 +26,11 @@ record ErasureEndpoint(Loop loop, Shards shards) {
 
     /** @param movedNanos when the erasure last got any further */
     private void send(Call call, ErasureStep step, long latestAction, long movedNanos) {
-        Request request =
-                Request.newBuilder().setErase(step).setAfterAction(latestAction).build();
+        Request request = Request.newBuilder()
+                .setErase(step)
+                .setAfterAction(latestAction)
+                .setBy(call.author())
+                .build();
         shards.askShardOf(step.getCustomer(), request, Duration.ZERO, outcome -> {
             switch (outcome) {
                 case Cluster.Answered answered -> goOn(call, step, answered.reply(), latestAction, movedNanos);

@@ -33,6 +33,7 @@ final class Guard {
     private final byte[][] operator;
     private final byte[][] settings;
     private final Tokens tokens;
+    private final @Nullable StaffTokens staff;
     private final Supplier<Optional<String>> doubt;
     private final Supplier<Freshness> freshness;
     private @Nullable String lastStorefronts;
@@ -44,6 +45,7 @@ final class Guard {
         operator = bytes(keys.operator());
         settings = bytes(keys.settings());
         tokens = new Tokens(keys.token(), clock);
+        staff = keys.staff().jwks().isEmpty() ? null : new StaffTokens(keys.staff(), clock);
     }
 
     void check(Call call, Route route) {
@@ -73,15 +75,35 @@ final class Guard {
             call.markAsOperators();
         } else if (route.name().endsWith(" " + SettingsEndpoints.PATH) && isAmong(given, settings)) {
             call.markAsSecretHolders();
+        } else if (staff != null && Tokens.resembles(credential) && staff.isMeant(credential)) {
+            StaffTokens verifier = staff;
+            checkStaff(call, route, valid(() -> verifier.memberOf(credential), route));
         } else if (Tokens.resembles(credential)) {
-            String customer = customerOf(credential, route);
+            String customer = valid(() -> tokens.customerOf(credential), route);
             if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {
                 throw forbidden("A customer's token only reads that customer's orders.");
             }
+            call.markAsCustomers();
         } else {
             throw unlessInDoubt(
                     route, rejected("unauthorized", "The key in Authorization is not one of this cluster's."));
         }
+    }
+
+    private static void checkStaff(Call call, Route route, StaffTokens.Member member) {
+        if (route.access() == Access.STOREFRONT) {
+            throw forbidden("This needs the storefront's key, not a token of the staff.");
+        }
+        String needed = Scopes.neededFor(call, route);
+        if (!route.name().equals(CallerEndpoint.ROUTE) && !Scopes.grant(member.scopes(), needed)) {
+            throw forbidden("This needs the scope " + Problem.echo(needed) + ", which the token lacks.");
+        }
+        // An authenticating proxy adds the token to whatever comes with its cookie, so another site could send a form.
+        String site = call.headers().get("sec-fetch-site");
+        if (!route.method().equals("GET") && site != null && !site.equals("same-origin")) {
+            throw forbidden("A page of another site may change nothing with a token of the staff.");
+        }
+        call.markAsStaffs(member);
     }
 
     /** Stops a request that has passed {@link #check}, if its key may have been replaced while this node could not hear of it. */
@@ -100,9 +122,9 @@ final class Guard {
                 : Set.of("nodes", "settings", "shards").contains(subject);
     }
 
-    private String customerOf(String token, Route route) {
+    private <T> T valid(Supplier<T> verification, Route route) {
         try {
-            return tokens.customerOf(token);
+            return verification.get();
         } catch (Problem rejection) {
             throw unlessInDoubt(route, rejection);
         }

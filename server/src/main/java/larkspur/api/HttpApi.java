@@ -17,9 +17,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.v1.Verb;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.transport.Exchange;
@@ -54,6 +56,7 @@ public final class HttpApi implements HttpHandler {
     private final KeyWait keyWait;
     private final Departure departure;
     private final FencingTokens tokens;
+    private final BooleanSupplier recordsAuthors;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
     public HttpApi(
@@ -72,6 +75,8 @@ public final class HttpApi implements HttpHandler {
         this.departure = new Departure(loop);
         this.keyWait = new KeyWait(loop, cluster);
         this.tokens = new FencingTokens();
+        this.recordsAuthors =
+                () -> Feature.NAMED_STAFF.isOnAt(cluster.settingsAccess().clusterVersion());
         LastCalls lastCalls = new LastCalls(loop);
         cluster.addToReports(report -> {
             metrics.report(report);
@@ -105,6 +110,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),
                 get("/v1/actions", OPERATOR, new ActionEndpoints(shards, cluster)::list, "limit", "cursor"),
                 get("/v1/cluster", OPERATOR, nodes::status, "cursor"),
+                get(CallerEndpoint.PATH, OPERATOR, CallerEndpoint::read),
                 get("/v1/health", OPERATOR, nodes::healthReport),
                 get(
                         "/v1/refunds",
@@ -182,6 +188,9 @@ public final class HttpApi implements HttpHandler {
             }
             guard.checkFreshness(call, route);
             call.readQuery(route);
+            if (route.access() != STOREFRONT && !route.method().equals("GET") && recordsAuthors.getAsBoolean()) {
+                call.recordAuthor();
+            }
             if (call.waits()) {
                 // Its key may be removed, its token expire, or this node lose touch, while it waits.
                 call.checkBeforeAnswer(() -> {

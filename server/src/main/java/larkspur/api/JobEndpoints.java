@@ -97,15 +97,17 @@ final class JobEndpoints {
     }
 
     Runnable stop(Call call) {
-        Request.Builder stop = Request.newBuilder().setStopJob(id(call));
+        Request.Builder stop = Request.newBuilder().setStopJob(id(call)).setBy(call.author());
         return () -> WholeJob.gather(shards, stop, (found, heard) -> {
             if (found.isEmpty() || heard.answered().noneMatch(found.getFirst()::lacks)) {
                 answerStop(call, found, heard);
                 return;
             }
             // Or a repeat of the request that started the job would run it in the shards that missed it.
-            Request.Builder bar =
-                    Request.newBuilder().setStartJob(found.getFirst().spec()).setJobStopped(true);
+            Request.Builder bar = Request.newBuilder()
+                    .setStartJob(found.getFirst().spec())
+                    .setJobStopped(true)
+                    .setBy(call.author());
             WholeJob.gather(shards, bar, (barred, heardAgain) -> answerStop(call, barred, heardAgain));
         });
     }
@@ -173,7 +175,8 @@ final class JobEndpoints {
         WholeJob.gather(
                 shards,
                 shard -> {
-                    Request.Builder start = Request.newBuilder().setStartJob(spec);
+                    Request.Builder start =
+                            Request.newBuilder().setStartJob(spec).setBy(call.author());
                     preview.ifPresentOrElse(
                             seen -> start.setPreviewed(seen.part(shard, shards.map())),
                             () -> start.setJobStartedAt(startedAt).setCountId(countId));
@@ -191,6 +194,7 @@ final class JobEndpoints {
         IntFunction<Request> start = shard -> counts.containsKey(shard)
                 ? Request.newBuilder()
                         .setStartJob(spec)
+                        .setBy(call.author())
                         .setPreviewed(counts.get(shard))
                         .setCountId(countId)
                         .build()

@@ -28,6 +28,7 @@ final class NodeEndpoints {
             return () -> cluster.act(
                     node,
                     action,
+                    call.author(),
                     result -> answer(call, result, json -> {
                         MapView map = new MapView(cluster.topology());
                         map.writeNode(json, map.nodes().get(node));

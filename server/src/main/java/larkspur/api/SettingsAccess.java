@@ -15,6 +15,9 @@ public interface SettingsAccess {
 
     record Text(String text) implements Value {}
 
+    /** The contents of a file, of which only this summary is shown. */
+    record File(String summary) implements Value {}
+
     /** A text that is never shown. */
     record Secret() implements Value {}
 
@@ -22,7 +25,17 @@ public interface SettingsAccess {
     record SecretFile() implements Value {}
 
     /** With the verb {@code set} it has the settings' names. With {@code split} its number is that of the shards, and otherwise that of a node. */
-    record Change(long atMillis, String verb, int number, List<String> names) {}
+    record Change(long atMillis, String verb, int number, List<String> names, String by) {}
+
+    /**
+     * Who asks for a change.
+     *
+     * @param by as the records spell that, or empty
+     * @param hasSecret whether the caller has the cluster's secret, and may therefore give whatever a founder's options may
+     */
+    record Requester(String by, boolean hasSecret) {
+        public static final Requester UNNAMED = new Requester("", false);
+    }
 
     /** It rises with each change. */
     long number();
@@ -41,10 +54,5 @@ public interface SettingsAccess {
     List<Change> changes();
 
     /** Gives all of these their new values, or none. A refusal means that a value is bad. Its reason begins with the setting's name, if one is at fault. */
-    void change(Map<String, String> texts, Consumer<Topology.Result> then);
-
-    /** The same for a caller who has the cluster's secret, and may therefore give whatever a founder's options may. */
-    default void changeAsFounder(Map<String, String> texts, Consumer<Topology.Result> then) {
-        change(texts, then);
-    }
+    void change(Map<String, String> texts, Requester requester, Consumer<Topology.Result> then);
 }

@@ -31,7 +31,7 @@ record SettingsEndpoints(Cluster cluster) {
                         name,
                         switch (requireNonNull(current.get(name))) {
                             case SettingsAccess.Count _ -> Long.toString(in.integer(0, JsonInput.MAX_SAFE_INTEGER));
-                            case SettingsAccess.SecretFile _ -> in.opaque();
+                            case SettingsAccess.SecretFile _, SettingsAccess.File _ -> in.opaque();
                             case SettingsAccess.Flag _ -> Boolean.toString(in.flag());
                             case SettingsAccess.Text _, SettingsAccess.Secret _ -> in.line(MOST_CHARACTERS);
                         }));
@@ -54,9 +54,8 @@ record SettingsEndpoints(Cluster cluster) {
                             + " Send the request again."));
             }
         };
-        return call.isSecretHolders()
-                ? () -> cluster.settingsAccess().changeAsFounder(texts, answer)
-                : () -> cluster.settingsAccess().change(texts, answer);
+        SettingsAccess.Requester requester = new SettingsAccess.Requester(call.author(), call.isSecretHolders());
+        return () -> cluster.settingsAccess().change(texts, requester, answer);
     }
 
     private void write(JsonGenerator json) {
@@ -66,6 +65,7 @@ record SettingsEndpoints(Cluster cluster) {
                 case SettingsAccess.Count(long number) -> json.writeNumberProperty(name, number);
                 case SettingsAccess.Flag(boolean on) -> json.writeBooleanProperty(name, on);
                 case SettingsAccess.Text(String text) -> Json.text(json, name, text);
+                case SettingsAccess.File(String summary) -> Json.text(json, name, summary);
                 case SettingsAccess.Secret _, SettingsAccess.SecretFile _ -> {}
             }
         });

@@ -23,7 +23,8 @@ final class ShardEndpoints {
         int[] wanted = {0};
         JsonInput in = call.json();
         in.document(SPLIT, _ -> wanted[0] = (int) in.integer(1, Buckets.COUNT));
-        return () -> cluster.splitTo(wanted[0], result -> NodeEndpoints.answer(call, result, this::write));
+        return () ->
+                cluster.splitTo(wanted[0], call.author(), result -> NodeEndpoints.answer(call, result, this::write));
     }
 
     private void write(JsonGenerator json) {

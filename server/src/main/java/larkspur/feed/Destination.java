@@ -8,6 +8,23 @@ package larkspur.feed;
  * @param cluster likewise
  */
 public record Destination(String topic, String topicId, String cluster) {
+    /** No topic has this name. */
+    private static final String WEBHOOK = "(webhook)";
+
+    /** @param digest of the URL, which may hold a secret */
+    static Destination ofWebhook(String digest) {
+        return new Destination(WEBHOOK, digest, digest);
+    }
+
+    /** For settings whose other end has not answered yet. */
+    static Destination unknown(FeedSettings settings) {
+        return unknown(settings.isWebhook() ? WEBHOOK : settings.topic());
+    }
+
+    public boolean isWebhook() {
+        return topic.equals(WEBHOOK);
+    }
+
     public static Destination unknown(String topic) {
         return new Destination(topic, "", "");
     }

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Relays the events of the shards that this node leads. Use it on the loop.
  *
- * <p>An event is sent only once the one before it of the same order has been acknowledged. So the first copies of an order's
+ * <p>An event is sent only once the one before it of the same order has been acknowledged, or behind it in one batch. So the first copies of an order's
  * events lie in order, whichever sends fail, and however many nodes take themselves for the leader. It is an ordinary client of
  * intake and stores nothing, so it may stop at any moment.
  */
@@ -99,7 +99,7 @@ public final class Feed {
         lanes.replaceAll((_, lane) -> lane.successor());
         troubles.clear();
         unreachable = "";
-        destination = Destination.unknown(next.topic());
+        destination = Destination.unknown(next);
         peers.announce(destination);
         if (next.mode() == FeedMode.ON) {
             LOG.info("Sending events to {}", next);
@@ -122,7 +122,8 @@ public final class Feed {
                 then.accept(trouble);
             }
         });
-        String silence = "the brokers or their login server did not answer in " + LONGEST_PROBE.toSeconds() + " s";
+        String silence = (next.isWebhook() ? "the receiver" : "the brokers or their login server")
+                + " did not answer in " + LONGEST_PROBE.toSeconds() + " s";
         loop.schedule(LONGEST_PROBE, () -> end.accept(Optional.of(silence)));
         trial.locate(_ -> end.accept(Optional.empty()), cause -> end.accept(Optional.of(cause)));
     }
@@ -156,7 +157,9 @@ public final class Feed {
 
     private void noteFound(Destination found) {
         if (!found.equals(destination)) {
-            LOG.info("The feed's topic has the id {}, in Kafka cluster {}", found.topicId(), found.cluster());
+            if (!found.isWebhook()) {
+                LOG.info("The feed's topic has the id {}, in Kafka cluster {}", found.topicId(), found.cluster());
+            }
             destination = found;
             peers.announce(destination);
         }
@@ -214,11 +217,11 @@ public final class Feed {
 
         final Set<EventName> sent = new HashSet<>();
 
-        Delivery(FeedPage page, Destination to, boolean wasAside) {
+        Delivery(FeedPage page, Destination to, boolean wasAside, boolean inOneRound) {
             this.page = page;
             this.to = to;
             this.wasAside = wasAside;
-            this.rounds = rounds(page.getEventsList());
+            this.rounds = inOneRound ? new ArrayDeque<>(List.of(page.getEventsList())) : rounds(page.getEventsList());
             this.held = new HashSet<>(page.getHeldList());
         }
 
@@ -293,6 +296,7 @@ public final class Feed {
                             .setTopicId(to.topicId())
                             .setName(to.cluster() + "/" + to.topic())
                             .setCount(sink.partitions()));
+            boolean inOneRound = sink.keepsOrder();
             boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
             if (aside) {
                 request.setAsideFrom(asideFrom);
@@ -303,7 +307,7 @@ public final class Feed {
                     answer -> unlessReplaced(() -> answer.ifPresentOrElse(
                             page -> {
                                 anyAside = page.getAnyAside();
-                                proceed(new Delivery(page, to, aside));
+                                proceed(new Delivery(page, to, aside, inOneRound));
                             },
                             this::rest)));
         }
@@ -322,7 +326,8 @@ public final class Feed {
                 asideDueNanos = loop.nanoTime() + (delivery.sent.isEmpty() ? RECHECK : BEAT).toNanos();
             }
             if ((anyAside || !delivery.held.isEmpty()) && !refusal.isEmpty()) {
-                complain("the topic refuses some orders' events, which are set aside: " + refusal);
+                complain((settings.isWebhook() ? "the receiver" : "the topic")
+                        + " refuses some orders' events, which are set aside: " + refusal);
             } else {
                 recover();
             }
@@ -360,7 +365,7 @@ public final class Feed {
 
             if (!outcome.unsent().isEmpty()) {
                 complain(outcome.cause());
-                after(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));
+                after(outcome.pause(), () -> send(delivery, outcome.unsent()));
                 return;
             }
             if (!outcome.refused().isEmpty()) {
@@ -387,7 +392,7 @@ public final class Feed {
         private Loop.Timer complainOfSilence() {
             return after(
                     LONGEST_SILENCE,
-                    () -> complain("a broker has not answered in " + LONGEST_SILENCE.toSeconds() + " s"));
+                    () -> complain(settings.listener() + " has not answered in " + LONGEST_SILENCE.toSeconds() + " s"));
         }
 
         private void complain(String cause) {

@@ -68,11 +68,8 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
         }
     }
 
-    /** Resolving a name would stall the loop, so only the usual spellings of this machine count. */
     private boolean isPrivate(URI url) {
-        return Urls.hasTls(url)
-                || connector.allowsPlaintext()
-                || url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]");
+        return Urls.hasTls(url) || connector.allowsPlaintext() || Checks.isThisMachine(url);
     }
 
     private void compareFrom(

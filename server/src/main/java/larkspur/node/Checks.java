@@ -2,6 +2,7 @@ package larkspur.node;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -55,5 +56,34 @@ final class Checks {
         if (!condition) {
             throw new IllegalArgumentException(format.formatted(arguments));
         }
+    }
+
+    /** The URL of a service that nodes send to. No message quotes it, since its path may hold a secret. */
+    static URI privateUrl(String option, String text) {
+        URI url;
+        try {
+            url = new URI(text);
+        } catch (URISyntaxException _) {
+            throw new IllegalArgumentException(
+                    option + " must be a URL, like https://example.com/path, with no spaces");
+        }
+        require(
+                Urls.isHttp(url),
+                "%s must be a URL like https://example.com/path, whose host has no underscore",
+                option);
+        require(
+                url.getRawUserInfo() == null && url.getRawFragment() == null,
+                "%s may have no user, password or #fragment",
+                option);
+        require(
+                Urls.hasTls(url) || isThisMachine(url),
+                "%s must begin with https://, unless its host is localhost, 127.0.0.1 or [::1]",
+                option);
+        return url;
+    }
+
+    /** Resolving a name would stall the loop, so only the usual spellings count. */
+    static boolean isThisMachine(URI url) {
+        return url.getHost().matches("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
     }
 }

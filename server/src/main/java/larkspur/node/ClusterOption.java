@@ -2,8 +2,10 @@ package larkspur.node;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** An option of {@code larkspur node} whose value belongs to the whole cluster. The directory stores it under its flag, so never rename one. */
+/** A setting of the whole cluster. Most are also options of {@code larkspur node}, which give their first values. The directory stores it under its flag, so never rename one. */
 public enum ClusterOption {
     STOREFRONT_KEY("--storefront-key", true, settings -> keys(settings.keys().storefront())),
     OPERATOR_KEY("--operator-key", true, settings -> keys(settings.keys().operator())),
@@ -46,7 +48,12 @@ public enum ClusterOption {
             "--archive-keeps-copies", false, settings -> settings.archive().keepsCopies()),
     FEED("--feed", false, settings -> settings.feed().brokers()),
     FEED_TOPIC("--feed-topic", false, settings -> settings.feed().topic()),
-    FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties());
+    FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties()),
+    FEED_SECRET("--feed-secret", true),
+    STAFF_ISSUER("--staff-issuer", false),
+    STAFF_AUDIENCE("--staff-audience", false),
+    STAFF_JWKS("--staff-jwks", false),
+    STAFF_NAME_CLAIM("--staff-name-claim", false);
 
     /** The options that together lead to one object store. */
     record Store(
@@ -63,23 +70,39 @@ public enum ClusterOption {
 
     static final List<ClusterOption> API_KEYS = List.of(STOREFRONT_KEY, OPERATOR_KEY, TOKEN_KEY);
 
+    static final List<ClusterOption> STAFF = List.of(STAFF_ISSUER, STAFF_AUDIENCE, STAFF_JWKS, STAFF_NAME_CLAIM);
+
+    /** The settings that decide who is let in, so that no node may go on with an old value. */
+    static final List<ClusterOption> CREDENTIALS =
+            Stream.concat(API_KEYS.stream(), STAFF.stream()).toList();
+
     static final List<ClusterOption> PROVIDER_LISTS = List.of(PAYMENT_URL, WAREHOUSE_URL);
 
     public final String flag;
     final boolean secret;
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a pure function.
-    private final Function<ClusterSettings, Object> value;
+    private final @Nullable Function<ClusterSettings, Object> value;
 
-    ClusterOption(String flag, boolean secret, Function<ClusterSettings, Object> value) {
+    /** For a setting that is no option, and is empty until an operator gives it a value. */
+    ClusterOption(String flag, boolean secret) {
+        this(flag, secret, null);
+    }
+
+    ClusterOption(String flag, boolean secret, @Nullable Function<ClusterSettings, Object> value) {
         this.flag = flag;
         this.secret = secret;
         this.value = value;
     }
 
+    /** Whether a node can be started with it. */
+    boolean isOption() {
+        return value != null;
+    }
+
     /** Its value as it is stored. Values that mean the same have one text. */
     public String textIn(ClusterSettings settings) {
-        return value.apply(settings).toString();
+        return value == null ? "" : value.apply(settings).toString();
     }
 
     static List<String> keysIn(String text) {

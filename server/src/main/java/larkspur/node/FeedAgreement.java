@@ -56,6 +56,9 @@ final class FeedAgreement implements Peers {
                 .toList();
         String whose = ", which another node of shard " + shard + " has";
         for (Destination other : heard) {
+            if ((own.isWebhook() || other.isWebhook()) && other.isKnown() && !other.equals(own)) {
+                return Optional.of("its --feed is not the one" + whose);
+            }
             if (!other.topic().equals(own.topic())) {
                 return Optional.of("its --feed-topic is not '" + other.topic() + "'" + whose);
             }
@@ -70,7 +73,8 @@ final class FeedAgreement implements Peers {
         int needed = Math.min(2, placement.nodesOfShard(shard).size());
         return Collections.frequency(heard, own) >= needed
                 ? Optional.empty()
-                : Optional.of("no other node of shard " + shard + " has reached its Kafka cluster");
+                : Optional.of("no other node of shard " + shard + " has reached its "
+                        + (own.isWebhook() ? "receiver" : "Kafka cluster"));
     }
 
     /** A full disk can keep a node down, so a majority is enough, unless a node that runs wants the feed. */

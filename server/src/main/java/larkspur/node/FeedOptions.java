@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.ProducerSettings;
+import larkspur.feed.WebhookSigner;
 import larkspur.intake.feed.FeedMode;
 import picocli.CommandLine.Option;
 
@@ -43,6 +44,9 @@ final class FeedOptions {
 
     /** It opens no connection. */
     FeedSettings settings() {
+        require(
+                !new FeedSettings(brokers.strip(), topic, "").isWebhook(),
+                "--feed takes no URL at a start. Run `larkspur settings feed=URL feed-secret=-` on the running cluster");
         require(!brokers.isBlank() || propertiesFile.isBlank(), "--feed-properties needs --feed");
         FeedSettings plain = checked(brokers, topic, "");
         if (plain.mode() != FeedMode.ON || propertiesFile.isBlank()) {
@@ -67,7 +71,7 @@ final class FeedOptions {
                 properties.replaceFirst("^\uFEFF", "").strip());
         require(
                 settings.mode() != FeedMode.ON || addresses.stream().allMatch(FeedOptions::isAddress),
-                "--feed must be `off`, or like kafka1:9092,kafka2:9092");
+                "--feed must be `off`, or like kafka1:9092,kafka2:9092, or an https URL");
         require(
                 topic.matches("(?!\\.\\.?$)[\\w.-]{1,249}"),
                 "--feed-topic must be up to 249 letters, digits or ._-, not '%s'",
@@ -77,6 +81,24 @@ final class FeedOptions {
                 "--feed-properties may have at most %,d characters",
                 MOST_CHARACTERS);
         return settings;
+    }
+
+    /** The same for an operator's change, which may also name a webhook. */
+    static FeedSettings checked(String feed, String topic, String properties, String secrets) {
+        String list = secrets.replaceAll(FounderOptions.COMMA, ",");
+        if (!list.isEmpty()) {
+            var _ = new WebhookSigner(list);
+        }
+        boolean isWebhook = new FeedSettings(feed, topic, properties).isWebhook();
+        FeedSettings plain = checked(isWebhook ? "" : feed, topic, properties);
+        require(
+                !isWebhook || !list.isEmpty(),
+                "--feed-secret is needed to sign a webhook; `echo whsec_$(openssl rand -base64 32)` makes one");
+        return new FeedSettings(
+                isWebhook ? Checks.privateUrl("--feed", feed).toString() : plain.brokers(),
+                topic,
+                plain.properties(),
+                list);
     }
 
     private static boolean isAddress(String text) {

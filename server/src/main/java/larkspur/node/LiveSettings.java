@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import larkspur.api.AcceptedKeys;
 import larkspur.api.AcceptedKeys.Freshness;
 import larkspur.api.HttpApi;
+import larkspur.api.StaffSettings;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.StoreAddress;
@@ -96,6 +97,10 @@ public final class LiveSettings {
         for (ClusterOption option : ClusterOption.values()) {
             String text = option.textIn(own.cluster());
             Setting given = codec.encode(option, text);
+            if (!option.isOption()) {
+                firstValues.put(option, given);
+                continue;
+            }
             options.add(option.flag, given, own.given().contains(option));
             Optional<Setting> later = former.replacing(option, text, ClusterOption.BACKUP.textIn(own.cluster()));
             later.ifPresent(setting -> options.fillWith(option.flag, setting));
@@ -166,13 +171,16 @@ public final class LiveSettings {
         FeedSettings feed = clustersFeed();
         boolean inDoubt = feed.mode() == FeedMode.OFF
                 ? !caughtUp || doubtsFeedOff || directory.lacksSettings()
-                : !texts.containsKey(ClusterOption.FEED_PROPERTIES);
+                : !texts.containsKey(feed.isWebhook() ? ClusterOption.FEED_SECRET : ClusterOption.FEED_PROPERTIES);
         return inDoubt ? FeedSettings.NONE : feed;
     }
 
     private FeedSettings clustersFeed() {
         return new FeedSettings(
-                text(ClusterOption.FEED), text(ClusterOption.FEED_TOPIC), text(ClusterOption.FEED_PROPERTIES));
+                text(ClusterOption.FEED),
+                text(ClusterOption.FEED_TOPIC),
+                text(ClusterOption.FEED_PROPERTIES),
+                text(ClusterOption.FEED_SECRET));
     }
 
     private StoreAddress store(ClusterOption.Store options) {
@@ -194,6 +202,13 @@ public final class LiveSettings {
         return new PrivacySettings(
                 Duration.parse(text(ClusterOption.ERASE_WITHIN)),
                 List.of(text(ClusterOption.ALLOWED_ORIGINS).split(",", -1)));
+    }
+
+    /** The values against which an operator's request is checked. */
+    List<String> operatorsCredentials() {
+        return Stream.concat(Stream.of(OPERATOR_KEY), ClusterOption.STAFF.stream())
+                .map(this::text)
+                .toList();
     }
 
     OwnOptions options() {
@@ -342,6 +357,7 @@ public final class LiveSettings {
                 accepted(STOREFRONT_KEY),
                 accepted(OPERATOR_KEY),
                 accepted(TOKEN_KEY),
+                ClusterOption.STAFF.stream().allMatch(this::isSure) ? staff() : StaffSettings.NONE,
                 caughtUp ? List.of(own.secret().settingsKey()) : List.of(),
                 this::doubt,
                 this::freshness);
@@ -355,12 +371,23 @@ public final class LiveSettings {
                     .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
                     .toList();
         }
+        return isSure(option) ? clusters : List.of();
+    }
+
+    private boolean isSure(ClusterOption credential) {
         return caughtUp
-                        && FounderAgreement.isReached(directory.clusterMap())
-                        && !directory.lacksSettings()
-                        && !directory.isDisputedByMostFounders(option.flag)
-                ? clusters
-                : List.of();
+                && requireNonNull(watch).vouchesFor(credential)
+                && FounderAgreement.isReached(directory.clusterMap())
+                && !directory.lacksSettings()
+                && !directory.isDisputedByMostFounders(credential.flag);
+    }
+
+    private StaffSettings staff() {
+        return new StaffSettings(
+                text(ClusterOption.STAFF_ISSUER),
+                text(ClusterOption.STAFF_AUDIENCE),
+                text(ClusterOption.STAFF_JWKS),
+                text(ClusterOption.STAFF_NAME_CLAIM));
     }
 
     private void log() {

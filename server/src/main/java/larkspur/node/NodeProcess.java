@@ -25,7 +25,7 @@ import larkspur.directory.ClusterVersion;
 import larkspur.directory.MapFile;
 import larkspur.engine.transactions.FaultHook;
 import larkspur.engine.transactions.NodeContext;
-import larkspur.feed.KafkaSink;
+import larkspur.feed.Sink;
 import larkspur.intake.v1.LetterCounts;
 import larkspur.node.v1.JoinResponse;
 import larkspur.node.v1.Regions;
@@ -41,6 +41,7 @@ import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
+import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,7 +218,7 @@ final class NodeProcess {
                 new ProviderClients(security.providers(), loop),
                 new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
                 archive,
-                KafkaSink::new,
+                feed -> Sink.open(feed, Trust.SYSTEM),
                 Backup.Setup.real());
         BooleanSupplier isCalling =
                 () -> node.directory().hasCaughtUp() && node.routes().areOpen();

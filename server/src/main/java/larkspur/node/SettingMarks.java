@@ -60,7 +60,7 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
             then.accept(true);
             return;
         }
-        int needed = Collections.disjoint(options, ClusterOption.API_KEYS) ? 1 : regions.size();
+        int needed = Collections.disjoint(options, ClusterOption.CREDENTIALS) ? 1 : regions.size();
         List<Boolean> outcomes = new ArrayList<>();
         for (Witness region : regions) {
             keepMarking(region, options, marked -> {

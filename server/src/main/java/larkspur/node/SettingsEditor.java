@@ -31,6 +31,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.api.SettingsAccess;
+import larkspur.api.StaffSettings;
 import larkspur.api.Topology;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
@@ -90,8 +91,11 @@ record SettingsEditor(
                         case ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, FEED, FEED_TOPIC ->
                             new SettingsAccess.Text(text);
                         case PAYMENT_URL, WAREHOUSE_URL -> new SettingsAccess.Text(text);
+                        case STAFF_ISSUER, STAFF_AUDIENCE, STAFF_NAME_CLAIM -> new SettingsAccess.Text(text);
+                        case STAFF_JWKS -> new SettingsAccess.File(StaffSettings.keyIdsIn(text));
                         case FEED_PROPERTIES -> new SettingsAccess.SecretFile();
-                        case ARCHIVE_ACCESS_KEY,
+                        case FEED_SECRET,
+                                ARCHIVE_ACCESS_KEY,
                                 ARCHIVE_SECRET_KEY,
                                 STOREFRONT_KEY,
                                 OPERATOR_KEY,
@@ -123,27 +127,20 @@ record SettingsEditor(
                         change.getNumber(),
                         change.getNamesList().stream()
                                 .map(SettingsEditor::named)
-                                .toList()))
+                                .toList(),
+                        change.getBy()))
                 .toList();
     }
 
     @Override
-    public void change(Map<String, String> texts, Consumer<Topology.Result> then) {
-        change(texts, false, then);
-    }
-
-    @Override
-    public void changeAsFounder(Map<String, String> texts, Consumer<Topology.Result> then) {
-        change(texts, true, then);
-    }
-
-    private void change(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {
-        String checkedAgainst = live.text(ClusterOption.OPERATOR_KEY);
+    public void change(Map<String, String> texts, Requester requester, Consumer<Topology.Result> then) {
+        boolean asFounder = requester.hasSecret();
+        List<String> checkedAgainst = live.operatorsCredentials();
         directory.refresh(current -> {
             // A node that was cut off may learn only now that the caller's key has been replaced.
-            boolean keyStands = asFounder || checkedAgainst.equals(live.text(ClusterOption.OPERATOR_KEY));
+            boolean keyStands = asFounder || checkedAgainst.equals(live.operatorsCredentials());
             if (current && keyStands && !live.awaitsFounder()) {
-                check(texts, asFounder, result -> markIfMade(texts.keySet(), result, then));
+                check(texts, requester, result -> markIfMade(texts.keySet(), result, then));
             } else {
                 then.accept(new Topology.NoAnswer());
             }
@@ -162,21 +159,23 @@ record SettingsEditor(
         marks.mark(changed, marked -> then.accept(marked ? result : new Topology.Unrecorded()));
     }
 
-    private void check(Map<String, String> texts, boolean asFounder, Consumer<Topology.Result> then) {
+    private void check(Map<String, String> texts, Requester requester, Consumer<Topology.Result> then) {
         List<ClusterOption> unreadable = live.unreadable();
         ClusterSettings next;
+        Map<ClusterOption, String> stored;
         try {
             Checks.require(
                     unreadable.stream().allMatch(option -> texts.containsKey(named(option.flag))),
                     "it must give all of %s, which can't be read under this cluster secret",
                     LiveSettings.flagsOf(unreadable));
-            next = new SettingsParser(
-                            own,
-                            live,
-                            asFounder,
-                            option -> texts.getOrDefault(named(option.flag), live.text(option))
-                                    .strip())
-                    .parse();
+            SettingsParser parser = new SettingsParser(
+                    own,
+                    live,
+                    requester.hasSecret(),
+                    option -> texts.getOrDefault(named(option.flag), live.text(option))
+                            .strip());
+            next = parser.parse();
+            stored = parser.storedTexts(next, clusterVersion());
             int shards = directory.clusterMap().shardMap().count();
             Checks.require(
                     next.backlogLimit() >= shards,
@@ -188,13 +187,12 @@ record SettingsEditor(
         }
         ChangeSettings.Builder command =
                 ChangeSettings.newBuilder().setNumber(live.number()).setAtMillis(clock.millis());
-        for (ClusterOption option : ClusterOption.values()) {
-            if (unreadable.contains(option) || !option.textIn(next).equals(live.text(option))) {
+        stored.forEach((option, text) -> {
+            if (unreadable.contains(option) || !text.equals(live.text(option))) {
                 command.putByName(
-                        option.flag,
-                        new SettingCodec(own.secret()).encodeOver(option, live.text(option), option.textIn(next)));
+                        option.flag, new SettingCodec(own.secret()).encodeOver(option, live.text(option), text));
             }
-        }
+        });
         Optional.ofNullable(texts.get(named(ClusterVersion.NAME)))
                 .ifPresent(version ->
                         command.putByName(ClusterVersion.NAME, ClusterVersion.settingOf(Long.parseLong(version))));
@@ -202,15 +200,16 @@ record SettingsEditor(
         boolean lowersLimit = texts.containsKey(named(BACKLOG_LIMIT.flag))
                 && next.backlogLimit() <= Long.parseLong(live.text(BACKLOG_LIMIT));
         Consumer<Topology.Result> confirm = mayRemoveAKey(texts, next) ? result -> confirmKeys(result, then) : then;
-        Runnable submit = () -> directory.submit(Command.newBuilder().setChangeSettings(command), outcome -> {
-            if (lowersLimit && outcome instanceof Directory.Done) {
-                loweredLimit.await(
-                        next.backlogLimit(),
-                        holds -> confirm.accept(holds ? new Topology.Done() : new Topology.NoAnswer()));
-            } else {
-                confirm.accept(resultOf(outcome));
-            }
-        });
+        Runnable submit = () ->
+                directory.submit(Command.newBuilder().setChangeSettings(command).setBy(requester.by()), outcome -> {
+                    if (lowersLimit && outcome instanceof Directory.Done) {
+                        loweredLimit.await(
+                                next.backlogLimit(),
+                                holds -> confirm.accept(holds ? new Topology.Done() : new Topology.NoAnswer()));
+                    } else {
+                        confirm.accept(resultOf(outcome));
+                    }
+                });
         List<Probe> probes = new ArrayList<>();
         if (next.backlogLimit() < live.tuning().backlogLimit()) {
             probes.add(new Probe(BACKLOG_LIMIT.flag, loweredLimit::probe));
@@ -249,13 +248,14 @@ record SettingsEditor(
 
     /** The same list again may be the repeat of a request that removed a key, so only a longer list that has all the old keys removes none. */
     private boolean mayRemoveAKey(Map<String, String> texts, ClusterSettings next) {
-        return ClusterOption.API_KEYS.stream()
-                .filter(option -> texts.containsKey(named(option.flag)))
-                .anyMatch(option -> {
-                    List<String> before = ClusterOption.keysIn(live.text(option));
-                    List<String> after = ClusterOption.keysIn(option.textIn(next));
-                    return !after.containsAll(before) || before.containsAll(after);
-                });
+        return ClusterOption.STAFF.stream().anyMatch(option -> texts.containsKey(named(option.flag)))
+                || ClusterOption.API_KEYS.stream()
+                        .filter(option -> texts.containsKey(named(option.flag)))
+                        .anyMatch(option -> {
+                            List<String> before = ClusterOption.keysIn(live.text(option));
+                            List<String> after = ClusterOption.keysIn(option.textIn(next));
+                            return !after.containsAll(before) || before.containsAll(after);
+                        });
     }
 
     private void confirmKeys(Topology.Result result, Consumer<Topology.Result> then) {

@@ -15,16 +15,20 @@ import static larkspur.node.ClusterOption.TOKEN_KEY;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
+import larkspur.api.StaffSettings;
 import larkspur.archive.StoreAddress;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.ProducerSettings;
 import larkspur.platform.Durations;
+import larkspur.platform.Feature;
 
 /**
  * Turns an operator's values into the cluster's next settings. They must pass the same checks as a starting node's options.
@@ -130,7 +134,36 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
         return FeedOptions.checked(
                 text.apply(ClusterOption.FEED),
                 text.apply(ClusterOption.FEED_TOPIC),
-                text.apply(ClusterOption.FEED_PROPERTIES));
+                text.apply(ClusterOption.FEED_PROPERTIES),
+                text.apply(ClusterOption.FEED_SECRET));
+    }
+
+    /** Every setting's value as it is stored. It throws as {@link #parse} does. */
+    Map<ClusterOption, String> storedTexts(ClusterSettings next, int clusterVersion) {
+        Map<ClusterOption, String> stored = new EnumMap<>(ClusterOption.class);
+        Stream.of(ClusterOption.values()).forEach(option -> stored.put(option, option.textIn(next)));
+        StaffSettings staff = StaffSettings.checked(
+                text.apply(ClusterOption.STAFF_ISSUER),
+                text.apply(ClusterOption.STAFF_AUDIENCE),
+                text.apply(ClusterOption.STAFF_JWKS),
+                text.apply(ClusterOption.STAFF_NAME_CLAIM));
+        stored.put(ClusterOption.FEED_SECRET, next.feed().secrets());
+        stored.put(ClusterOption.STAFF_ISSUER, staff.issuer());
+        stored.put(ClusterOption.STAFF_AUDIENCE, staff.audience());
+        stored.put(ClusterOption.STAFF_JWKS, staff.jwks());
+        stored.put(ClusterOption.STAFF_NAME_CLAIM, staff.nameClaim());
+        requireVersion(stored, ClusterOption.FEED_SECRET, Feature.WEBHOOKS, clusterVersion);
+        ClusterOption.STAFF.forEach(option -> requireVersion(stored, option, Feature.NAMED_STAFF, clusterVersion));
+        return stored;
+    }
+
+    private static void requireVersion(
+            Map<ClusterOption, String> stored, ClusterOption option, Feature feature, int clusterVersion) {
+        Checks.require(
+                "".equals(stored.get(option)) || feature.isOnAt(clusterVersion),
+                "%s needs cluster version %d. Upgrade every node, and raise the version first",
+                option.flag,
+                feature.firstVersion());
     }
 
     /** A bucket's other settings go when the store leaves it for a folder. */

@@ -90,7 +90,7 @@ final class SettingsWatch {
     }
 
     private List<ClusterOption> outdatedKeys() {
-        return outdated().stream().filter(ClusterOption.API_KEYS::contains).toList();
+        return outdated().stream().filter(ClusterOption.CREDENTIALS::contains).toList();
     }
 
     private void review() {

@@ -145,14 +145,14 @@ final class FakeCluster implements Cluster {
             }
 
             @Override
-            public void change(Map<String, String> texts, Consumer<Topology.Result> then) {
+            public void change(Map<String, String> texts, Requester requester, Consumer<Topology.Result> then) {
                 then.accept(new Topology.NoAnswer());
             }
         };
     }
 
     @Override
-    public void splitTo(int shards, Consumer<Topology.Result> callback) {
+    public void splitTo(int shards, String by, Consumer<Topology.Result> callback) {
         callback.accept(shards < shards() ? new Topology.Refused("No.") : new Topology.Done());
     }
 
@@ -170,7 +170,7 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
+    public void act(int node, Topology.Action action, String by, Consumer<Topology.Result> callback) {
         callback.accept(directory.apply(node, action));
     }
 

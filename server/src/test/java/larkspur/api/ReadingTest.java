@@ -86,7 +86,13 @@ class ReadingTest {
         var exchange = new RecordedExchange(HttpRequest.get(ORDERS + "/o1?after_version=3&wait=60s", Rig.STOREFRONT));
         rig.simulation.loop().execute(() -> {
             rig.api.replaceKeys(new AcceptedKeys(
-                    keys.storefront(), keys.operator(), keys.token(), List.of(), Optional::empty, freshness::get));
+                    keys.storefront(),
+                    keys.operator(),
+                    keys.token(),
+                    StaffSettings.NONE,
+                    List.of(),
+                    Optional::empty,
+                    freshness::get));
             rig.api.handle(exchange);
             assertThat(exchange.responses()).isEmpty();
             freshness.set(AcceptedKeys.Freshness.CUT_OFF);

@@ -189,7 +189,10 @@ final class KeyedCluster {
     }
 
     HttpResponse write(int node, String method, String path, String key, String json) {
-        Headers headers = Headers.of("authorization", "Bearer " + key);
+        return write(node, method, path, Headers.of("authorization", "Bearer " + key), json);
+    }
+
+    HttpResponse write(int node, String method, String path, Headers headers, String json) {
         return await(send(
                 node,
                 HttpRequest.of(method, path, headers, json.replace('\'', '"').getBytes(UTF_8))));

@@ -83,6 +83,11 @@ class SettingsEditorTest {
         'feed': 'kafka'                     | feed must be `off`, or like
         'feed_topic': 'two words'           | feed_topic must be up to
         'feed_properties': 'config.providers=file' | feed_properties may name config.providers only
+        'feed': 'https://localhost:1/hook' | feed_secret is needed
+        'feed_secret': 'hunter2' | feed_secret must be whsec_
+        'feed': 'http://events.invalid/hook', 'feed_secret': 'whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8=' | feed must begin with https://
+        'feed': 'http://127.0.0.1.events.invalid/', 'feed_secret': 'whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8=' | feed must begin with https://
+        'feed': 'https://me:pw@localhost:1/', 'feed_secret': 'whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8=' | feed may have no user
         'cluster_version': 3                | can't be lowered
         'cluster_version': 99               | cluster_version can't be 99, since node 0 runs
         'shards': 12                        | shards is not a known field

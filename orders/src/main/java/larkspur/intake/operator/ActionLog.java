@@ -51,7 +51,7 @@ public final class ActionLog {
         // One that is accepted always begins by waiting for its note.
         boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
         if (isNew && request.getByOperator()) {
-            record(tx, Action.newBuilder().setVerb(verb).setOrder(order));
+            record(tx, Action.newBuilder().setVerb(verb).setOrder(order).setBy(request.getBy()));
         }
         return reply;
     }

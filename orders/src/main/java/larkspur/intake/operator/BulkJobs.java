@@ -100,7 +100,8 @@ public final class BulkJobs {
             boolean stopped = request.getJobStopped();
             Action.Builder action = Action.newBuilder()
                     .setVerb(stopped ? Verb.STOP : spec.getVerb())
-                    .setJob(spec);
+                    .setJob(spec)
+                    .setBy(request.getBy());
             if (book.getEntriesCount() >= KEPT) {
                 Job oldest = removeOldest(book);
                 AwaitedNotes.forget(tx, oldest);
@@ -121,6 +122,7 @@ public final class BulkJobs {
                     .setParkedBy(bound.isPresent() ? 0 : request.getJobStartedAt())
                     .setJob(Job.newBuilder()
                             .setSpec(spec)
+                            .setBy(request.getBy())
                             // A shard that starts later still may hear of the job from this one alone.
                             .setStartedAt(request.getJobStartedAt() == 0 ? tx.wallMillis() : request.getJobStartedAt())
                             .setSequence(sequence)
@@ -134,7 +136,7 @@ public final class BulkJobs {
             Tables.JOB_BOOK.set(tx, book.build());
             return read(tx, spec.getId());
         }
-        return request.getJobStopped() ? stop(tx, spec.getId()) : read(tx, spec.getId());
+        return request.getJobStopped() ? stop(tx, spec.getId(), request.getBy()) : read(tx, spec.getId());
     }
 
     /** Jobs pile up if a script starts them during an outage. One that awaits notes goes late, since its counts would stop. If all are running, the oldest is stopped. */
@@ -153,14 +155,16 @@ public final class BulkJobs {
                 : oldest.getJob();
     }
 
-    public static Reply.Builder stop(Transaction tx, String id) {
+    public static Reply.Builder stop(Transaction tx, String id, String by) {
         JobBook.Builder book = book(tx).toBuilder();
         OptionalInt index = indexOf(book, id);
         if (index.isPresent() && isRunning(book.getEntries(index.getAsInt()))) {
             Job.Builder job =
                     book.getEntriesBuilder(index.getAsInt()).getJobBuilder().setState(Job.State.STOPPED);
             Tables.JOB_BOOK.set(tx, book.build());
-            ActionLog.record(tx, Action.newBuilder().setVerb(Verb.STOP).setJob(job.getSpec()));
+            ActionLog.record(
+                    tx,
+                    Action.newBuilder().setVerb(Verb.STOP).setJob(job.getSpec()).setBy(by));
         }
         return read(tx, id);
     }
@@ -168,7 +172,7 @@ public final class BulkJobs {
     public static void stopAll(Transaction tx) {
         book(tx).getEntriesList().stream()
                 .filter(BulkJobs::isRunning)
-                .forEach(entry -> stop(tx, entry.getJob().getSpec().getId()));
+                .forEach(entry -> stop(tx, entry.getJob().getSpec().getId(), ""));
     }
 
     private static Reply.Builder read(Transaction tx, String id) {

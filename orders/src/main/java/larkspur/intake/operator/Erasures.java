@@ -84,7 +84,7 @@ public final class Erasures {
             reply.setLookup(ArchiveLookups.lookup(
                     tx, step.getFrom(), Bytes.after(OrderRef.prefixOf(step.getCustomer())), ORDERS_IN_A_STEP));
         } else if (step.getStage() == Stage.DONE) {
-            record(tx, step, request.getAfterAction());
+            record(tx, step, request);
         }
         return reply;
     }
@@ -160,10 +160,15 @@ public final class Erasures {
         return order.isPresent();
     }
 
-    private static void record(Transaction tx, ErasureStep.Builder step, long afterAction) {
+    private static void record(Transaction tx, ErasureStep.Builder step, Request request) {
         OrderName.Builder customer = OrderName.newBuilder().setCustomer(step.getCustomer());
         ActionLog.record(
-                tx, Action.newBuilder().setVerb(Verb.ERASE).setOrder(customer).setSequence(afterAction));
+                tx,
+                Action.newBuilder()
+                        .setVerb(Verb.ERASE)
+                        .setOrder(customer)
+                        .setSequence(request.getAfterAction())
+                        .setBy(request.getBy()));
     }
 
     private static void enter(Stage stage, ErasureStep.Builder step) {

@@ -72,7 +72,12 @@ public final class OrderActions {
         }
         if (!changesNothing && !request.getByStorefront()) {
             ActionLog.record(
-                    tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
+                    tx,
+                    Action.newBuilder()
+                            .setVerb(verb)
+                            .setOrder(name)
+                            .setSequence(request.getAfterAction())
+                            .setBy(request.getBy()));
         }
         return outcome(verb, order.get(), request);
     }

@@ -29,6 +29,10 @@ public enum Feature {
     FEED_SPREADS(6),
     /** A group records which witnesses are down, and every group of a shard has a lease at every provider. */
     LEASE(6),
+    /** The feed may go to a URL, which an earlier release would take for Kafka's brokers. */
+    WEBHOOKS(6),
+    /** Nodes take the tokens of the company's identity provider, and record who has asked for each change. */
+    NAMED_STAFF(6),
     /** Adapters must keep the notes of erasures for good, and list them although they have deleted other calls. */
     LASTING_ERASURES(6),
     ;

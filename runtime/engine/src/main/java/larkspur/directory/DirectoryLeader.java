@@ -253,7 +253,7 @@ final class DirectoryLeader implements Store.Leader {
                         .flatMap(wanted -> ClusterVersion.objectionTo(wanted, clusterMap, this::releaseOf));
                 if (!changed.isEmpty() && refusal.isEmpty()) {
                     LOG.info("An operator has set {}", changed.keySet());
-                    ledger.changeAndRecord(changed, atMillis);
+                    ledger.changeAndRecord(changed, atMillis, command.getBy());
                 }
                 verdicts.add(() -> answer.accept(refusal.orElse("")));
             }

@@ -134,8 +134,10 @@ final class MapRows {
     }
 
     /** The same for an operator, whose change is recorded. */
-    void changeAndRecord(Map<String, Setting> changed, long atMillis) {
-        change(changed, with(SettingsChange.newBuilder().addAllNames(changed.keySet()), atMillis));
+    void changeAndRecord(Map<String, Setting> changed, long atMillis, String by) {
+        change(
+                changed,
+                with(SettingsChange.newBuilder().addAllNames(changed.keySet()).setBy(by), atMillis));
     }
 
     /** Records an operator's command that changes no setting. */
@@ -143,7 +145,12 @@ final class MapRows {
         if (command.getAskedAtMillis() > 0) {
             put(
                     Map.of(),
-                    with(SettingsChange.newBuilder().setVerb(verb).setNumber(number), command.getAskedAtMillis()));
+                    with(
+                            SettingsChange.newBuilder()
+                                    .setVerb(verb)
+                                    .setNumber(number)
+                                    .setBy(command.getBy()),
+                            command.getAskedAtMillis()));
         }
     }
 

@@ -257,7 +257,7 @@ final class Caretaker {
         Wish wish = wishFor(node);
         on(
                 through,
-                () -> fleet.node(through).cluster().act(node, action, result -> {
+                () -> fleet.node(through).cluster().act(node, action, "", result -> {
                     answered.run();
                     story.tell(action + " of node " + node + ": " + result);
                     story.count(action + " answered " + result.getClass().getSimpleName(), 1);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.directory.ClusterVersion;
 import larkspur.platform.Releases;
@@ -39,7 +40,7 @@ final class Upgrade {
                     .execute(() -> fleet.node(node)
                             .cluster()
                             .settingsAccess()
-                            .change(Map.of("cluster_version", "6"), result -> {
+                            .change(Map.of("cluster_version", "6"), SettingsAccess.Requester.UNNAMED, result -> {
                                 if (result instanceof Topology.Done) {
                                     world.story.tell("the cluster version is raised");
                                     world.story.count("cluster versions raised", 1);

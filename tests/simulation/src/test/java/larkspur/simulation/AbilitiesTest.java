@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.v1.Release;
@@ -103,7 +104,9 @@ class AbilitiesTest {
                 then -> fleet.cluster()
                         .process(0)
                         .loop()
-                        .execute(() ->
-                                fleet.node(0).cluster().settingsAccess().change(Map.of("cluster_version", "6"), then)));
+                        .execute(() -> fleet.node(0)
+                                .cluster()
+                                .settingsAccess()
+                                .change(Map.of("cluster_version", "6"), SettingsAccess.Requester.UNNAMED, then)));
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.engine.routing.Requests;
 import larkspur.feed.FeedSettings;
@@ -566,7 +567,12 @@ class FeedTest {
 
     static Topology.Result change(Shop shop, Map<String, String> settings) {
         List<Topology.Result> results = new ArrayList<>();
-        shop.world.fleet.node(0).cluster().settingsAccess().change(settings, results::add);
+        shop.world
+                .fleet
+                .node(0)
+                .cluster()
+                .settingsAccess()
+                .change(settings, SettingsAccess.Requester.UNNAMED, results::add);
         shop.world.simulation.runUntil(() -> !results.isEmpty(), DRAINING);
         return results.getFirst();
     }

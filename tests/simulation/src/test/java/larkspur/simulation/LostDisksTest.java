@@ -29,7 +29,7 @@ class LostDisksTest {
         fleet.cluster()
                 .process(1)
                 .loop()
-                .execute(() -> fleet.node(1).cluster().act(0, Topology.Action.DECLARE_GONE, _ -> {}));
+                .execute(() -> fleet.node(1).cluster().act(0, Topology.Action.DECLARE_GONE, "", _ -> {}));
         shop.world.simulation.runUntil(
                 () -> fleet.newestMap().seats().get(0).getState() == NodeRecord.State.GONE, Duration.ofMinutes(1));
         assertThat(disks.take(1)).isFalse();

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MembersTest {
     private static Topology.Result gone(Shop shop, int through, int node) {
         List<Topology.Result> results = new ArrayList<>();
-        shop.world.fleet.node(through).cluster().act(node, Topology.Action.DECLARE_GONE, results::add);
+        shop.world.fleet.node(through).cluster().act(node, Topology.Action.DECLARE_GONE, "", results::add);
         shop.world.simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(20));
         return results.getFirst();
     }

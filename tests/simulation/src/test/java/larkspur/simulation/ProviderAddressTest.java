@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -78,7 +79,10 @@ class ProviderAddressTest {
                             .node(0)
                             .cluster()
                             .settingsAccess()
-                            .change(Map.of("payment_url", FIRST + "," + SECOND), then));
+                            .change(
+                                    Map.of("payment_url", FIRST + "," + SECOND),
+                                    SettingsAccess.Requester.UNNAMED,
+                                    then));
 
             assertRefused(result, "only with the cluster's secret");
         });
@@ -144,7 +148,7 @@ class ProviderAddressTest {
                         .node(0)
                         .cluster()
                         .settingsAccess()
-                        .changeAsFounder(Map.of("payment_url", text), then));
+                        .change(Map.of("payment_url", text), new SettingsAccess.Requester("", true), then));
     }
 
     private static void assertRefused(Topology.Result result, String words) {

@@ -441,7 +441,7 @@ class SplitTest {
                     .cluster()
                     .process(0)
                     .loop()
-                    .execute(() -> shop.world.fleet.node(0).cluster().splitTo(8, results::add));
+                    .execute(() -> shop.world.fleet.node(0).cluster().splitTo(8, "", results::add));
             shop.idle(5);
 
             assertThat(results).singleElement().asString().contains("Refused", "--service-nodes");

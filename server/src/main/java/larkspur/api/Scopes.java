@@ -1,0 +1,29 @@
+package larkspur.api;
+
+import java.util.Set;
+
+/** What a member of staff needs for each route. A route that is not named here needs {@link #OPERATE}, unless it only reads. */
+final class Scopes {
+    /** All that the operator's key may do. */
+    static final String OPERATE = "operate";
+
+    private static final String ORDER = "POST /v1/customers/{customer}/orders/{id}/";
+
+    private Scopes() {}
+
+    static String neededFor(Call call, Route route) {
+        return switch (route.name()) {
+            case ORDER + "refunds" -> "refund";
+            case ORDER + "cancel" -> "cancel";
+            case ORDER + "waits/{name}/pass" ->
+                "pass:" + call.segment(route.segments().indexOf("{name}"));
+            // Addresses of stores and webhooks may hold secrets.
+            case "GET " + SettingsEndpoints.PATH -> OPERATE;
+            default -> route.method().equals("GET") ? "read" : OPERATE;
+        };
+    }
+
+    static boolean grant(Set<String> scopes, String needed) {
+        return scopes.contains(needed) || scopes.contains(OPERATE);
+    }
+}
