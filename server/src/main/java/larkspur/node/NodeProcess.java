@@ -196,8 +196,7 @@ final class NodeProcess {
                 settings.id(),
                 settings.dataDir(),
                 random,
-                room.limits(),
-                room::isShortWith);
+                room.limits(), SealedTables.sealing(), room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));

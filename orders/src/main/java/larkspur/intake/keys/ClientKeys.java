@@ -2,6 +2,7 @@ package larkspur.intake.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -48,8 +49,9 @@ public final class ClientKeys {
         return new Key(UnsafeByteOperations.unsafeWrap(row), token);
     }
 
-    public static @Nullable KeyRow find(Transaction tx, Key key) {
-        return find(tx, key.row());
+    /** @param text the key as its client sent it */
+    public static @Nullable KeyRow find(Transaction tx, Key key, String text) {
+        return DatedKeys.lookUp(tx, text, () -> Optional.ofNullable(find(tx, key.row()))).orElse(null);
     }
 
     private static @Nullable KeyRow find(Transaction tx, ByteString name) {

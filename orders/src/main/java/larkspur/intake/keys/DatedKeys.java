@@ -1,5 +1,7 @@
 package larkspur.intake.keys;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.regex.Pattern;
@@ -37,14 +39,22 @@ public final class DatedKeys {
 
     /** Adds the key's date to its new row, which has its stamp. */
     static KeyRow.Builder withDate(KeyRow.Builder row, String key) {
-        long aheadMillis = isDated(key) ? millisOf(key) - Stamps.millis(row.getStamp()) : Long.MAX_VALUE;
-        return aheadMillis > FURTHEST_AHEAD.toMillis() ? row.setUndated(true) : row.setDateFromStampMillis(aheadMillis);
+        if (!isDated(key)) {
+            return row.setUndated(true);
+        }
+        long aheadMillis = millisOf(key) - Stamps.millis(row.getStamp());
+        return aheadMillis > FURTHEST_AHEAD.toMillis() ? row.setDatedFarAhead(true) : row.setDateFromStampMillis(aheadMillis);
+    }
+
+    /** Runs a look-up of this key's row. If the key is dated, that skips the sealed files whose keys all have other dates. */
+    static Optional<KeyRow> lookUp(Transaction tx, String key, Supplier<Optional<KeyRow>> lookUp) {
+        return isDated(key) ? tx.readingBetween(millisOf(key), millisOf(key), lookUp) : lookUp.get();
     }
 
     /** The latest date that the key can have. */
     static long dateOf(KeyRow row) {
         return switch (row.getDateCase()) {
-            case UNDATED -> NO_DATE;
+            case UNDATED, DATED_FAR_AHEAD -> NO_DATE;
             case DATE_FROM_STAMP_MILLIS -> Stamps.millis(row.getStamp()) + row.getDateFromStampMillis();
             case DATE_NOT_SET -> latestDateAt(row.getStamp());
         };

@@ -20,6 +20,11 @@ public final class Stamps {
         return Math.clamp(millis, 0, Long.MAX_VALUE >>> FINE_BITS) << FINE_BITS;
     }
 
+    /** No stamp of this time or an earlier one is higher. */
+    static long lastAt(long millis) {
+        return firstAt(millis) | (1L << FINE_BITS) - 1;
+    }
+
     public static long millis(long stamp) {
         return stamp >>> FINE_BITS;
     }

@@ -1,5 +1,6 @@
 package larkspur.intake.storefront;
 
+import java.util.function.BiPredicate;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /**
- * Finds orders by their stamp or their time of acceptance, by walking their keys. So no order pays for an index. Each step covers the
+ * Finds orders by their stamp or their time of acceptance, by walking their keys. Sealed files skip the rows of other minutes. Each step covers the
  * same range of keys on the nodes and in the archive, as of one transaction, and so an order that moves between the two is found once.
  */
 public final class OrderSearches {
@@ -39,7 +40,7 @@ public final class OrderSearches {
         List<StoredOrder> found = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
         int[] rows = {0};
-        tx.scan(OrderLayout.ROWS, search.getFrom(), end, (key, row) -> {
+        BiPredicate<ByteString, ByteString> visitor = (key, row) -> {
             boolean goesOn = ++rows[0] <= MOST_ROWS;
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);
@@ -51,6 +52,12 @@ public final class OrderSearches {
                 reply.setSearchedTo(key);
             }
             return goesOn;
+        };
+        long firstMillis = search.hasStamp() ? Stamps.millis(search.getStamp()) : search.getSpan().getFrom();
+        long lastMillis = search.hasStamp() ? firstMillis : search.getSpan().getBefore() - 1;
+        tx.readingBetween(firstMillis, lastMillis, () -> {
+            tx.scan(OrderLayout.ROWS, search.getFrom(), end, visitor);
+            return found;
         });
         OrderPage.Builder page = reply.getOrdersBuilder();
         found.forEach(order -> page.addOrders(order.show()));

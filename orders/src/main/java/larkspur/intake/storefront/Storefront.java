@@ -62,7 +62,7 @@ public final class Storefront {
         PlaceOrder request = whole.getPlace();
         ClientKeys.Key key = ClientKeys.keyOf(request);
         // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
-        KeyRow used = ClientKeys.find(tx, key);
+        KeyRow used = ClientKeys.find(tx, key, request.getIdempotencyKey());
         if (used != null) {
             if (UndecidedOrders.mayChangeHands(tx, key.row())) {
                 return refuse(Refusal.NOT_RECONCILED);

@@ -20,6 +20,11 @@ public interface Disk {
     /** Gives a file a second name, which must be free, and makes that name's folders. */
     void link(String from, String to);
 
+    /** Gives each of a folder's files its name in another folder too. A crash may leave only some of the new names. */
+    default void linkAll(String from, String to, List<String> names) {
+        names.forEach(name -> link(from + "/" + name, to + "/" + name));
+    }
+
     /** Deletes a file, or a folder and all it holds, if it is there. A crash may leave part of a folder. */
     void delete(String path);
 

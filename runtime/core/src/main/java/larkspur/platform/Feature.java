@@ -35,6 +35,8 @@ public enum Feature {
     NAMED_STAFF(6),
     /** Adapters must keep the notes of erasures for good, and list them although they have deleted other calls. */
     LASTING_ERASURES(6),
+    /** Replicas seal finished orders and their keys into files that they share. */
+    SEALED_FILES(6),
     ;
 
     private final int firstVersion;

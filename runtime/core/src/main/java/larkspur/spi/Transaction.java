@@ -1,5 +1,6 @@
 package larkspur.spi;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,14 @@ public interface Transaction extends Rows {
 
     /** The buckets that it owns. They stay the same throughout a leader's term. */
     ShardRange range();
+
+    /**
+     * Runs reads that need only the rows of these times, both included. They may then miss other rows of a {@link SealedTable}, and so
+     * spare the disk and the CPU.
+     */
+    default <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
+        return reads.get();
+    }
 
     /** The subject with this key. Those that come with an event or an answer need no such look-up. */
     Subject subject(ByteString key);

@@ -1,5 +1,6 @@
 package larkspur.engine;
 
+import larkspur.platform.Feature;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -210,6 +211,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         }
         if (!store.backpressure().hasRoom()) {
             return false;
+        }
+        if (Feature.SEALED_FILES.isOnAt(store.world().clusterVersion().getAsInt())) {
+            store.cutIfDue();
         }
         boolean busy = store.service().upkeep(store::attemptPiece);
         busy |= inbox.retryFailed();

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import larkspur.storage.Sealing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class DiskStores implements AutoCloseable {
 
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
-        this(loop, ticker, network, node, folder, random, limits, _ -> false);
+        this(loop, ticker, network, node, folder, random, limits, Sealing.NONE, _ -> false);
     }
 
     /** @param shortWith whether orders would be refused for want of room, with so many more bytes on the disk. Any thread may ask */
@@ -59,12 +60,11 @@ public final class DiskStores implements AutoCloseable {
             int node,
             Path folder,
             RandomGenerator random,
-            Limits limits,
-            LongPredicate shortWith) {
+            Limits limits, Sealing sealing, LongPredicate shortWith) {
         disk = new FileDisk(folder);
         logFolder = new FileDisk(folder.resolve("log"));
         merges = new Merges(usualMerges, reliefMerges, shortWith);
-        SortedEngine engine = new SortedEngine(disk, merges);
+        SortedEngine engine = new SortedEngine(disk, merges, sealing);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
         var _ = guardThread.scheduleWithFixedDelay(
                 new HungDiskGuard(disk, loop::execute, stores::leaderWaitsForRows)::look,

@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import larkspur.storage.Span;
+import larkspur.storage.Cut;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,6 +65,11 @@ final class LeaderStore implements Store {
     private @Nullable Fork fork;
 
     private long lastIndex;
+    /** The cut that is to begin the entry after the open one. */
+    private Cut wantedCut = Cut.NONE;
+    /** The entry that begins with this term's last cut. */
+    private long cutIndex;
+
     private LogPosition lastWrite;
     private boolean writing;
     private boolean wantsSeal;
@@ -127,6 +134,25 @@ final class LeaderStore implements Store {
             return false;
         } finally {
             rows.database().allowWaiting(true);
+        }
+    }
+
+    @Override
+    public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
+        return draft.readingWithin(new Span(firstMillis, lastMillis), reads);
+    }
+
+    @Override
+    public void cutIfDue() {
+        // During a checkpoint the cut would hold this leader up. One that has just been written shows no cut as due.
+        if (wantedCut == Cut.NONE
+                && rows.checkpoint().index() >= cutIndex
+                && rows.stage() == Rows.Stage.IDLE
+                && room == Room.ROOM_ENOUGH) {
+            wantedCut = rows.database().dueCut();
+            if (wantedCut != Cut.NONE) {
+                joinTick();
+            }
         }
     }
 
@@ -296,6 +322,12 @@ final class LeaderStore implements Store {
                     .build();
             consensus.append(ForkRow.entryOf(fork));
             waiting.add(new Waiting(lastIndex, null, List.of()));
+        } else if (wantedCut != Cut.NONE) {
+            joinTick();
+            writing = true;
+            wantedCut.begin(draft);
+            wantedCut = Cut.NONE;
+            cutIndex = lastIndex + 1;
         }
     }
 

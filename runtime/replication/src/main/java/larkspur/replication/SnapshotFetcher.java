@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import java.util.function.Supplier;
+import larkspur.storage.SealedName;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +29,8 @@ import org.slf4j.LoggerFactory;
  * keeps its log, so it comes in rounds. Each fetches only the files that are new, until a round is short enough that the log
  * still goes on from it. One whose source falls silent is put aside, and goes on from where it was if that source comes back.
  *
+ * <p>A sealed file is the same on every replica, so one that this replica has is linked, and one that has arrived is kept whoever sends the rest.
+ *
  * <p>The replica's own rows stay until the snapshot is whole. If both don't fit, they go first, but only once two peers have read
  * their own through.
  */
@@ -48,6 +52,14 @@ final class SnapshotFetcher {
     /** Stores also shrink, which only a new offer shows. */
     private static final int REFUSAL_PULSES = 120 * RaftClock.PER_SECOND;
 
+    /** A snapshot that fits only in place of the replica's own rows is offered again, until two peers have read all of theirs through. */
+    private enum Offer {
+        USUAL,
+        /** From the same source, whose usual offer left its sealed files unread. */
+        FIRST_READ_THROUGH,
+        SECOND_READ_THROUGH
+    }
+
     private record Aside(Transfer transfer, long since, int restPulses) {}
 
     private final Host host;
@@ -58,7 +70,8 @@ final class SnapshotFetcher {
     /** The size of the last new store that would have left this node short of disk, while that is recent and it still would. */
     private long refusedBytes;
 
-    private long refusedAt;
+    private long refusedMergeableBytes;
+ private long refusedAt;
 
     SnapshotFetcher(Host host) {
         this.host = host;
@@ -76,8 +89,8 @@ final class SnapshotFetcher {
         boolean resumes = earlier != null
                 && earlier.transfer.replica.equals(replica)
                 && earlier.transfer.source == source
-                && !earlier.transfer.isSecondOffer;
-        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source, false);
+                && earlier.transfer.offer == Offer.USUAL;
+        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source, Offer.USUAL, earlier == null ? null : earlier.transfer);
         transfer.begin();
     }
 
@@ -116,7 +129,7 @@ final class SnapshotFetcher {
                 && (host.pulse.now() - refusedAt > REFUSAL_PULSES
                         || !host.machine
                                 .engine()
-                                .isShortWith(refusedBytes + host.pressure.headroomBytes(), refusedBytes))) {
+                                .isShortWith(refusedBytes + host.pressure.headroomBytes(), refusedMergeableBytes))) {
             refusedBytes = 0;
         }
         aside.values().removeIf(each -> {
@@ -133,8 +146,7 @@ final class SnapshotFetcher {
         private final int source;
         private final String folder;
 
-        /** Another peer has just offered sound rows, which would fit only in place of the replica's own. */
-        private final boolean isSecondOffer;
+        private final Offer offer;
 
         private final long startedAt = host.pulse.now();
 
@@ -153,8 +165,11 @@ final class SnapshotFetcher {
         private long fetchedBytes;
         private int roundsLeft;
 
-        Transfer(Replica replica, int source, boolean isSecondOffer) {
-            this.isSecondOffer = isSecondOffer;
+        Transfer(Replica replica, int source, Offer offer, @Nullable Transfer earlier) {
+            if (earlier != null && earlier.replica.equals(replica)) {
+                fetched.putAll(earlier.fetched);
+            }
+            this.offer = offer;
             this.replica = replica;
             this.source = source;
             this.folder = replica.folder().incoming();
@@ -179,7 +194,8 @@ final class SnapshotFetcher {
                     .setSnapshotRequest(SnapshotRequest.newBuilder()
                             .setRound(round)
                             .setLineage(manifest.getLineage())
-                            .setLeastIndex(replica.baseIndex()));
+                            .setReadThrough(offer != Offer.USUAL)
+.setLeastIndex(replica.baseIndex()));
         }
 
         private void ask(Envelope.Builder request) {
@@ -204,7 +220,7 @@ final class SnapshotFetcher {
         }
 
         private void giveUpSource() {
-            if (isSecondOffer && manifest.getFilesCount() == 0) {
+            if (offer != Offer.USUAL && manifest.getFilesCount() == 0) {
                 unanswered = null;
                 waitForRoom("this disk has no room for it beside the old rows, which stay as node %d has offered none"
                         .formatted(source));
@@ -223,27 +239,39 @@ final class SnapshotFetcher {
                 return;
             }
             boolean sameFiles = next.getLineage() == manifest.getLineage();
+            fetched.keySet().retainAll(Set.copyOf(next.getFilesList()));
             fetched.keySet()
-                    .removeIf(file -> !sameFiles
-                            || !file.getName().endsWith(Database.IMMUTABLE_SUFFIX)
-                            || !next.getFilesList().contains(file));
+                    .removeIf(file -> !SealedName.is(file.getName())
+                            && !(sameFiles && file.getName().endsWith(Database.IMMUTABLE_SUFFIX)));
             manifest = next;
             Set<String> kept =
                     fetched.keySet().stream().map(Manifest.File::getName).collect(Collectors.toSet());
+            Map<String, Long> reusable = next.getFilesList().stream()
+                    .filter(file -> SealedName.is(file.getName()) && !kept.contains(file.getName()))
+                    .collect(Collectors.toMap(Manifest.File::getName, Manifest.File::getSize));
             useDisk(
-                    () -> disk.list(folder).stream()
-                            .filter(name -> !kept.contains(name))
-                            .forEach(name -> disk.delete(folder + "/" + name)),
+                    () -> {
+                        disk.list(folder).stream()
+                                .filter(name -> !kept.contains(name))
+                                .forEach(name -> disk.delete(folder + "/" + name));
+                        return reusable.isEmpty() ? Set.of() : replica.folder().reuse(reusable);
+                    },
                     () -> fetchFile(0));
         }
 
-        /** Goes on after the work if the rest of the snapshot has room. Neither a lack of that nor a failed write stops the node. */
-        private void useDisk(Runnable work, Runnable then) {
+        /** Goes on after the work if the rest of the snapshot has room. Neither a lack of that nor a failed write stops the node.
+         *
+         * @param work returns the names of the files that it has found on this disk
+         */
+        private void useDisk(Supplier<Set<String>> work, Runnable then) {
             unanswered = null;
-            long wantedBytes = manifest.getFilesList().stream()
+            List<Manifest.File> files = manifest.getFilesList();
+            long unfetchedBytes = files.stream()
                     .mapToLong(file -> file.getSize() - fetched.getOrDefault(file, 0L))
                     .sum();
-            long wholeBytes = manifest.getFilesList().stream()
+            long wholeBytes = files.stream().mapToLong(Manifest.File::getSize).sum();
+            long mergeableBytes = files.stream()
+                    .filter(file -> !SealedName.is(file.getName()))
                     .mapToLong(Manifest.File::getSize)
                     .sum();
             boolean isNew = !replica.isVoter();
@@ -251,18 +279,24 @@ final class SnapshotFetcher {
             host.snapshotWorker.<Runnable>call(
                     () -> {
                         try {
-                            work.run();
+                            Set<String> names = work.get();
+                            List<Manifest.File> found = files.stream().filter(file -> names.contains(file.getName())).toList();
+                            long wantedBytes = unfetchedBytes - found.stream().mapToLong(Manifest.File::getSize).sum();
+                            Runnable noteFound = () -> found.forEach(file -> fetched.put(file, file.getSize()));
                             // A store also needs room to be merged. A node that is short shuts all its shards.
-                            if (isNew && host.machine.engine().isShortWith(wantedBytes + headroomBytes, wholeBytes)) {
-                                return () -> refuse(wholeBytes);
+                            if (isNew && host.machine.engine().isShortWith(wantedBytes + headroomBytes, mergeableBytes)) {
+ return () -> refuse(wholeBytes, mergeableBytes);
                             }
                             long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);
-                            if (missingBytes <= 0) {
-                                return then;
-                            }
-                            boolean fitsInstead =
-                                    missingBytes <= replica.folder().sizeOfRows();
-                            return () -> makeRoom(missingBytes, fitsInstead, then);
+                            boolean fitsInstead = missingBytes > 0 && missingBytes <= replica.folder().sizeOfRows();
+                            return () -> {
+                                noteFound.run();
+                                if (missingBytes <= 0) {
+                                    then.run();
+                                } else {
+                                    makeRoom(missingBytes, fitsInstead, then);
+                                }
+                            };
                         } catch (StorageFailure failure) {
                             return () -> waitForRoom(String.valueOf(failure.getMessage()));
                         }
@@ -276,18 +310,22 @@ final class SnapshotFetcher {
                     .toList();
             if (!fitsInstead || others.isEmpty() || !replica.needs(Positions.read(manifest.getPosition()))) {
                 waitForRoom("this disk needs %d MiB more for it".formatted(Math.ceilDiv(missingBytes, 1 << 20)));
-            } else if (isSecondOffer) {
+            } else if (offer == Offer.SECOND_READ_THROUGH) {
                 replica.dropRows(then);
             } else {
-                Transfer second =
-                        new Transfer(replica, others.get(host.machine.random().nextInt(others.size())), true);
-                transfer = second;
-                second.begin();
+                boolean hasUnreadFiles = offer == Offer.USUAL
+                        && manifest.getFilesList().stream().anyMatch(file -> SealedName.is(file.getName()));
+                Transfer next = hasUnreadFiles
+                        ? new Transfer(replica, source, Offer.FIRST_READ_THROUGH, this)
+                        : new Transfer(replica, others.get(host.machine.random().nextInt(others.size())), Offer.SECOND_READ_THROUGH, this);
+                transfer = next;
+                next.begin();
             }
         }
 
-        private void refuse(long wholeBytes) {
-            refusedBytes = wholeBytes;
+        private void refuse(long wholeBytes, long mergeableBytes) {
+ refusedBytes = wholeBytes;
+ refusedMergeableBytes = mergeableBytes;
             refusedAt = host.pulse.now();
             waitForRoom("this disk would be short with one more store");
         }
@@ -350,7 +388,10 @@ final class SnapshotFetcher {
             heardAt = host.pulse.now();
             fetchedBytes += data.length;
             Manifest.File file = manifest.getFiles(request.getFile());
-            useDisk(() -> write(file, request.getOffset(), data), () -> {
+            useDisk(() -> {
+ write(file, request.getOffset(), data);
+ return Set.of();
+}, () -> {
                 fetched.put(file, request.getOffset() + data.length);
                 fetchFile(request.getFile());
             });

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import larkspur.storage.SealedName;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ final class SnapshotSender {
             export = new Export(
                     round, host.machine.random().nextLong(), host.machine.loop().nanoTime());
             exports.put(reader, export);
-            prepare(reader, export, rows.database(), request.getLineage() == replica.lineage());
+            prepare(reader, export, rows.database(), request);
         }
         if (export != null && export.round.equals(round)) {
             sendManifest(reader, export);
@@ -101,7 +102,8 @@ final class SnapshotSender {
         return next.getTransfer() != last.getTransfer() || next.getNumber() > last.getNumber();
     }
 
-    private void prepare(Reader reader, Export export, Database database, boolean verified) {
+    private void prepare(Reader reader, Export export, Database database, SnapshotRequest request) {
+        boolean verified = request.getLineage() == reader.replica.lineage();
         Manifest.Builder manifest = Manifest.newBuilder()
                 .setRound(export.round)
                 .setExport(export.id)
@@ -112,7 +114,7 @@ final class SnapshotSender {
             sendManifest(reader, export);
         };
         Supplier<Runnable> verify = () -> {
-            reader.replica.folder().verify(reader.node);
+            reader.replica.folder().verify(reader.node, request.getReadThrough());
             return offer;
         };
         host.rowsWorker.call(() -> link(database, reader.folder(), manifest), linked -> {
@@ -214,6 +216,9 @@ final class SnapshotSender {
         int length = (int) Math.min(export.chunkBytes, file.getSize() - request.getOffset());
         long lineage = export.manifest.getLineage();
         Supplier<Runnable> readAndSend = () -> {
+            if (request.getOffset() == 0 && SealedName.is(file.getName())) {
+                SealedName.verify(disk, reader.folder(), file.getName());
+            }
             Chunk chunk = read(path, request, length);
             return () -> {
                 export.busy = false;

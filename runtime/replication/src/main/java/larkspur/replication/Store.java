@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -33,6 +34,17 @@ public interface Store {
      * @return whether the code ran to its end
      */
     boolean tryReading(Runnable reads, Runnable retry);
+
+    /** See {@link larkspur.spi.Transaction#readingBetween}. */
+    default <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
+        return reads.get();
+    }
+
+    /**
+     * If enough has been written since the last time, has every replica seal its finished rows into files, as of one of the next entries.
+     * That is a write, though it changes no row that anybody reads. Call it often, but only once all nodes can read sealed files.
+     */
+    default void cutIfDue() {}
 
     /** Writes a row that the caller knows to be absent. If it is deleted before a checkpoint, it never reaches a file. */
     void insert(ByteString key, ByteString value);

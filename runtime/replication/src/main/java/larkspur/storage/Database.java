@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */
 public interface Database extends AutoCloseable {
-    /** Files whose names end like this never change, and their names are never used again. */
+    /** Files whose names end like this never change, and their names are never used for other bytes. */
     String IMMUTABLE_SUFFIX = ".sst";
 
     @Nullable
@@ -26,7 +26,20 @@ public interface Database extends AutoCloseable {
      */
     void write(SortedEffects effects, Position checkpoint);
 
-    /** Starts a merge of all files, which drops every row that has been replaced or deleted. It does not block. */
+    /** The same, at an entry that asks for a cut. The rows as they then stand are sealed later, in the background. */
+    default void write(SortedEffects effects, Position checkpoint, Cut cut) {
+        write(effects, checkpoint);
+    }
+
+    /** The cut that the leader should ask for now, if any. It does not block. */
+    default Cut dueCut() {
+        return Cut.NONE;
+    }
+
+    /** From now on, reads may leave out the sealed rows of other times. */
+    default void limitReads(Span span) {}
+
+    /** Starts a merge of all files, which drops every row that has been replaced or deleted. Sealed files lose only their deleted and erased rows. It does not block. */
     void mergeAll();
 
     /** Whether the last such merge has ended, and its inputs are deleted. */
@@ -61,6 +74,11 @@ public interface Database extends AutoCloseable {
 
         /** Reads all of an exported database, and throws {@link Corruption} if a checksum fails. */
         void verify(String folder, Runnable onDamage);
+
+        /** The same without its sealed files, for a caller that checks by its {@link SealedName} each one that it passes on. */
+        default void verifyUnsealed(String folder, Runnable onDamage) {
+            verify(folder, onDamage);
+        }
 
         /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
         Position lastCheckpoint(String folder);

@@ -31,6 +31,7 @@ final class DeadRows {
                     writer.countHidden(file.rowsBetween(effect.toKey(), to));
                     writer.countDead(file.bytesBetween(effect.toKey(), to));
                 }
+                writer.countHidden(files.sealed().rowsWithin(effect.toKey(), to));
             } else {
                 writer.countDead(bytesUnder(effect.toKey(), newestFirst));
             }

@@ -32,6 +32,12 @@ final class DeletedRanges {
         return range != null && key.isBefore(range.getValue()) ? range.getValue() : null;
     }
 
+    /** Whether a range reaches any key from the first to the last. */
+    boolean overlaps(Key first, Key last) {
+        Map.Entry<Key, Key> range = ranges.floorEntry(last);
+        return range != null && first.isBefore(range.getValue());
+    }
+
     List<Effect> effects() {
         return ranges.entrySet().stream()
                 .map(range -> new Effect(

@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,6 +31,7 @@ public final class Draft {
     private Entry open = new Entry(new Undo());
     private @Nullable Undo spare;
     private long uncommittedBytes;
+    private Span span = Span.ALL;
 
     public Draft(Rows rows) {
         this.rows = rows;
@@ -49,11 +51,29 @@ public final class Draft {
         }
         try (Cursor cursor = rows.cursor(start, to)) {
             Key key = cursor.seek(start);
-            gaps.foundEmpty(from, key == null ? to : key);
+            if (span.equals(Span.ALL)) {
+                gaps.foundEmpty(from, key == null ? to : key);
+            }
             while (key != null && visitor.test(key.toByteString(), cursor.value())) {
                 key = cursor.next();
             }
         }
+    }
+
+    /** Runs reads that may leave out the sealed rows of other times. */
+    public <T> T readingWithin(Span times, Supplier<T> reads) {
+        Span outer = span;
+        limitReads(times);
+        try {
+            return reads.get();
+        } finally {
+            limitReads(outer);
+        }
+    }
+
+    private void limitReads(Span times) {
+        span = times;
+        rows.database().limitReads(times);
     }
 
     /** Takes the parts of an {@link Effect}, and keeps no reference to them. */
@@ -112,7 +132,7 @@ public final class Draft {
         entry.undo.commit();
         spare = entry.undo;
         uncommittedBytes -= entry.writtenBytes;
-        rows.reach(position);
+        rows.reach(position, entry.effects);
     }
 
     /** Takes back every uncommitted write. The draft must not be used again. */

@@ -5,9 +5,8 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one sorted file's rows and deletes, up to a bound. It reads no block that the index shows to be of no use. */
-final class FileCursor {
-    /** The file's place among a store's, where the newest has 0. */
-    final int age;
+final class FileCursor implements RowCursor {
+    private final int age;
 
     private final SortedFile file;
     private final @Nullable Key to;
@@ -23,13 +22,18 @@ final class FileCursor {
         this.blocks = blocks;
     }
 
-    /** The current row, after a move that returned true. */
-    EffectReader row() {
+    @Override
+    public int age() {
+        return age;
+    }
+
+    @Override
+    public EffectReader row() {
         return Objects.requireNonNull(block).row;
     }
 
-    /** @param prefixHash the filters' hash of the prefix that all wanted rows have, if they share one */
-    boolean seek(Key from, long head, OptionalLong prefixHash) {
+    @Override
+    public boolean seek(Key from, long head, OptionalLong prefixHash) {
         sectionNumber = file.sectionOf(from, head);
         Section section = sectionNumber < 0 ? null : file.sections[sectionNumber];
         if (section == null
@@ -48,7 +52,8 @@ final class FileCursor {
         return false;
     }
 
-    boolean next() {
+    @Override
+    public boolean next() {
         while (!row().nextWithoutHash()) {
             boolean lastBlock = blockNumber + 1 == file.sections[sectionNumber].place.blocks();
             if (!(lastBlock ? nextSection() : load(blockNumber + 1))) {
@@ -75,8 +80,8 @@ final class FileCursor {
         return true;
     }
 
-    /** Gives its block back. A seek may follow. */
-    void release() {
+    @Override
+    public void release() {
         if (block != null) {
             blocks.giveBack(block);
             block = null;

@@ -106,6 +106,20 @@ public final class FileDisk implements Disk, AutoCloseable {
         syncName(calls, name);
     }
 
+    /** It syncs the folder once, since a store may have thousands of files. */
+    @Override
+    public void linkAll(String from, String to, List<String> names) {
+        if (names.isEmpty()) {
+            return;
+        }
+        Path first = locate(to + "/" + names.getFirst());
+        for (String name : names) {
+            Path link = first.resolveSibling(name);
+            grow(calls, "link", link, isFull, () -> Files.createLink(link, root.resolve(from).resolve(name)));
+        }
+        syncName(calls, first);
+    }
+
     @Override
     public void delete(String path) {
         Path target = root.resolve(path);

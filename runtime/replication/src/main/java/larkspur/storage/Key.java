@@ -107,6 +107,23 @@ public final class Key implements Comparable<Key> {
         return new Key(bytes.toByteArray());
     }
 
+    /** Before all keys of the table, and after those of the one before. */
+    static Key startOf(int table) {
+        return new Key(new byte[] {(byte) table});
+    }
+
+    static Key in(int table, ByteString rest) {
+        byte[] bytes = new byte[1 + rest.size()];
+        bytes[0] = (byte) table;
+        rest.copyTo(bytes, 1);
+        return new Key(bytes);
+    }
+
+    /** Without its table's byte. */
+    ByteString inTable() {
+        return UnsafeByteOperations.unsafeWrap(bytes, 1, bytes.length - 1);
+    }
+
     public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }

@@ -34,6 +34,11 @@ class KeyView {
         return new Key(Arrays.copyOfRange(bytes, keyAt, keyEnd));
     }
 
+    /** The key without its table's byte. */
+    final ByteString keyInTable() {
+        return ByteString.copyFrom(bytes, keyAt + 1, keyEnd - keyAt - 1);
+    }
+
     /** A view of its own buffer. */
     static final class Probe extends KeyView {
         KeyView at(ByteString key) {

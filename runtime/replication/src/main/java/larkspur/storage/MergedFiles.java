@@ -4,32 +4,58 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Walks sorted files as one. For each key it gives the newest row or delete, unless a newer file's deleted range hides that. */
+/** Walks sorted files, and the sealed runs below them, as one. For each key it gives the newest row or delete, unless a newer file's deleted range hides that. */
 final class MergedFiles implements AutoCloseable {
+    static final SealedReads NO_SKIPPING = new SealedReads(Sealing.NONE);
+
     private final List<SortedFile> files;
+    private final List<SealedRun> runs;
+    private final SealedReads reads;
     private final @Nullable Key to;
     private final OptionalLong prefixHash;
     private final BlockPool blocks;
     private final boolean hasRanges;
 
     /** The first {@code live} have a row, and are newest first. */
-    private final FileCursor[] cursors;
+    private final RowCursor[] cursors;
     /** Of those rows' keys. Nearly every comparison ends here, so that a plain search for the least beats a heap. */
     private final long[] heads;
 
     private int live;
     private int current;
 
+    /** For each run, the latest time of its rows and of all older runs'. */
+    private final long[] latestMillis;
+    /** The runs from this one on have not been opened, since none of their rows comes before the bound. */
+    private int nextRun;
+
+    private Key boundOfNextRun;
+    private Key sought;
+
     /** The files are newest first. Without {@code to}, it walks all their tables. */
     MergedFiles(List<SortedFile> files, Key from, @Nullable Key to, BlockPool blocks) {
+        this(files, List.of(), NO_SKIPPING, from, to, blocks);
+    }
+
+    MergedFiles(List<SortedFile> files, List<SealedRun> runs, SealedReads reads, Key from, @Nullable Key to, BlockPool blocks) {
         this.files = files;
+        this.runs = runs;
+        this.reads = reads;
+        this.sought = from;
+        this.boundOfNextRun = from;
+        this.latestMillis = new long[runs.size()];
+        long latest = Long.MIN_VALUE;
+        for (int run = runs.size() - 1; run >= 0; run--) {
+            latest = Math.max(latest, runs.get(run).times.lastMillis());
+            latestMillis[run] = latest;
+        }
         this.to = to;
         this.blocks = blocks;
         this.prefixHash = to != null && from.sharesPrefix(to)
                 ? OptionalLong.of(BloomFilter.prefixHash(from))
                 : OptionalLong.empty();
-        this.cursors = new FileCursor[files.size()];
-        this.heads = new long[files.size()];
+        this.cursors = new RowCursor[files.size() + runs.size()];
+        this.heads = new long[cursors.length];
         boolean found = false;
         for (SortedFile file : files) {
             found |= !file.ranges.isEmpty();
@@ -50,6 +76,8 @@ final class MergedFiles implements AutoCloseable {
             cursors[live++] = cursor;
             moved(live - 1, cursor.seek(from, head, prefixHash));
         }
+        sought = from;
+        awaitRun(0);
         return settle();
     }
 
@@ -59,8 +87,12 @@ final class MergedFiles implements AutoCloseable {
     }
 
     private boolean settle() {
-        while (live > 0) {
+        while (live > 0 || nextRun < runs.size()) {
             findLeast();
+            if (nextRun < runs.size() && (live == 0 || row().compareTo(boundOfNextRun) >= 0)) {
+                openNextRun();
+                continue;
+            }
             Key end = hasRanges ? endOfHidingRange() : null;
             if (end == null) {
                 return true;
@@ -69,6 +101,20 @@ final class MergedFiles implements AutoCloseable {
             moved(current, inBounds && cursors[current].seek(end, end.head(), prefixHash));
         }
         return false;
+    }
+
+    private void openNextRun() {
+        RunCursor cursor = new RunCursor(runs.get(nextRun), files.size() + nextRun, to, reads, blocks);
+        cursors[live++] = cursor;
+        moved(live - 1, cursor.seek(sought, sought.head(), prefixHash));
+        awaitRun(nextRun + 1);
+    }
+
+    private void awaitRun(int run) {
+        nextRun = run;
+        if (run < runs.size()) {
+            boundOfNextRun = reads.firstKey(sought, to, latestMillis[run]);
+        }
     }
 
     /** Also steps past the older versions of the rows that it meets. */
@@ -93,7 +139,7 @@ final class MergedFiles implements AutoCloseable {
     private @Nullable Key endOfHidingRange() {
         Key key = row().toKey();
         Key end = null;
-        for (int age = 0; age < cursors[current].age && end == null; age++) {
+        for (int age = 0; age < Math.min(files.size(), cursors[current].age()) && end == null; age++) {
             end = files.get(age).ranges.endOf(key);
         }
         return end;

@@ -37,6 +37,7 @@ final class Merger {
 
     private final FileSet files;
     private final Merges merges;
+    private final Sealing sealing;
     private final Runnable onDamage;
     private final Lane usual;
     private final Lane relief;
@@ -56,16 +57,27 @@ final class Merger {
     private final AtomicLong wholeAsked = new AtomicLong();
 
     private volatile long wholeDone;
+    /** So that a seal which seems to fit, and does not, can't keep the merges that make room from their turn. */
+    private volatile boolean sealHasFailed;
+
 
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
-    Merger(FileSet files, Merges merges, Runnable onDamage) {
+    /** Adjacent files, newest first, and the cut at which they are to be sealed. */
+    private record Job(List<SortedFile> inputs, Cut cut) {
+        static Job merge(List<SortedFile> inputs) {
+            return new Job(inputs, Cut.NONE);
+        }
+    }
+
+    Merger(FileSet files, Merges merges, Sealing sealing, Runnable onDamage) {
+        this.sealing = sealing;
         this.files = files;
         this.merges = merges;
         this.onDamage = onDamage;
-        this.usual = new Lane(merges.usualThread, this::usualInputs);
-        this.relief = new Lane(merges.reliefThread, this::reliefInputs);
+        this.usual = new Lane(merges.usualThread, this::usualJob);
+        this.relief = new Lane(merges.reliefThread, this::reliefJob);
     }
 
     void start() {
@@ -87,7 +99,7 @@ final class Merger {
     /** It does not touch the disk. */
     void consider() {
         List<SortedFile> all = files.files();
-        if (!hasMergedAll() || MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
+        if (!hasMergedAll() || !nextSeal().inputs.isEmpty() || MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
         if (all.size() >= FILES_FOR_RELIEF) {
@@ -121,8 +133,9 @@ final class Merger {
         return wasRunning;
     }
 
-    long storedBytes() {
-        return MergePolicy.sum(files.files(), file -> file.sizeBytes);
+    /** The most that one merge may have to write. */
+    long mergeableBytes() {
+        return MergePolicy.sum(files.files(), file -> file.sizeBytes) + files.sealed().ungatheredBytes;
     }
 
     /** Of the merges that are running. */
@@ -143,6 +156,34 @@ final class Merger {
         return Math.max(0, MergePolicy.estimateLiveBytes(all) + underestimateBytes);
     }
 
+    private Job usualJob() {
+        if (!claimed.isEmpty()) {
+            return Job.merge(List.of());
+        }
+        Job seal = nextSeal();
+        long sealBytes = MergePolicy.sum(seal.inputs, file -> file.sizeBytes)
+                + (seal.cut == Cut.GATHER ? files.sealed().ungatheredBytes : 0);
+        if (seal.inputs.isEmpty() || sealBytes >= files.spareBytes()) {
+            return Job.merge(usualInputs());
+        }
+        List<SortedFile> instead = sealHasFailed ? usualInputs() : List.of();
+        sealHasFailed = false;
+        return instead.isEmpty() ? seal : Job.merge(instead);
+    }
+
+    /** The files up to the oldest cut, which are mostly none. */
+    private Job nextSeal() {
+        List<SortedFile> all = sealing.tables().isEmpty() ? List.of() : files.files();
+        for (int age = all.size() - 1; age >= 0; age--) {
+            Cut cut = files.cutOf(all.get(age));
+            if (cut != Cut.NONE) {
+                return new Job(all.subList(age, all.size()), cut);
+            }
+        }
+        return Job.merge(List.of());
+    }
+
+    /** These may run across a cut, which is then lost. That happens only when there is no room to seal. */
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
         boolean shortOfDisk = merges.isShortWith(0);
@@ -152,20 +193,20 @@ final class Merger {
         if (count < MergePolicy.due(all, 0, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");
         }
-        return claimed.isEmpty() ? all.subList(0, count) : List.of();
+        return all.subList(0, count);
     }
 
-    private List<SortedFile> reliefInputs() {
+    private Job reliefJob() {
         List<SortedFile> newest = files.files().stream()
-                .takeWhile(file -> !claimed.contains(file))
+                .takeWhile(file -> !claimed.contains(file) && files.cutOf(file) == Cut.NONE)
                 .toList();
-        return newest.subList(0, MergePolicy.dueBySize(newest, Math.min(MOST_RELIEF_BYTES, files.spareBytes())));
+        return Job.merge(newest.subList(0, MergePolicy.dueBySize(newest, Math.min(MOST_RELIEF_BYTES, files.spareBytes()))));
     }
 
-    private synchronized List<SortedFile> claim(Supplier<List<SortedFile>> choice) {
-        List<SortedFile> inputs = choice.get();
-        claimed.addAll(inputs);
-        return inputs;
+    private synchronized Job claim(Supplier<Job> choice) {
+ Job job = choice.get();
+ claimed.addAll(job.inputs);
+ return job;
     }
 
     private synchronized void release(List<SortedFile> inputs) {
@@ -181,12 +222,13 @@ final class Merger {
     /** This database's turns on one of the threads. */
     private final class Lane {
         private final Executor thread;
-        private final Supplier<List<SortedFile>> choice;
+        private final Supplier<Job> choice;
         private final AtomicBoolean asked = new AtomicBoolean();
         volatile long writtenBytes;
         private long reachedBytes;
+        private Pace pace = new Pace(PARTS_OF_A_CORE);
 
-        Lane(Executor thread, Supplier<List<SortedFile>> choice) {
+        Lane(Executor thread, Supplier<Job> choice) {
             this.thread = thread;
             this.choice = choice;
         }
@@ -206,78 +248,117 @@ final class Merger {
             }
             long askedBefore = wholeAsked.get();
             List<SortedFile> all = files.files();
-            List<SortedFile> inputs = claim(choice);
+            Job job = claim(choice);
+            boolean done = false;
             try {
-                SortedFile merged = inputs.isEmpty() ? null : tryToWrite(inputs);
-                if (merged != null) {
-                    files.replace(inputs, merged);
-                    if (inputs.containsAll(all)) {
-                        wholeDone = askedBefore;
-                    }
+                done = !job.inputs.isEmpty() && tryToDo(job);
+                if (done && job.inputs.containsAll(all)) {
+                    wholeDone = askedBefore;
                 }
             } catch (Corruption damage) {
                 failure = damage;
                 onDamage.run();
-            } catch (DiskFull full) {
-                warnOnce(String.valueOf(full.getMessage()));
             } catch (StorageFailure found) {
                 failure = found;
             } catch (RuntimeException bug) {
                 failure = new StorageFailure("Could not merge files", bug);
             } finally {
                 writtenBytes = 0;
-                release(inputs);
+                release(job.inputs);
+            }
+            if (job.cut != Cut.NONE) {
+                sealHasFailed = !done;
+                if (done) {
+                    consider();
+                }
             }
         }
 
-        private @Nullable SortedFile tryToWrite(List<SortedFile> inputs) {
-            boolean oldest = inputs.getLast().equals(files.files().getLast());
-            boolean whole = inputs.equals(files.files());
-            reachedBytes = 0;
+        private boolean tryToDo(Job job) {
+            List<SortedFile> inputs = job.inputs;
+            // Only a merge that has nothing below it may drop deletes. Sealed files count as nothing once they are pruned.
+            boolean oldest = inputs.getLast().equals(files.files().getLast())
+                    && files.sealed().all.stream().allMatch(run -> sealing.tables().containsKey(run.table));
+            boolean whole = job.cut == Cut.NONE && inputs.equals(files.files());
+            pace = new Pace(PARTS_OF_A_CORE);
             try {
-                SortedFile merged = files.write(oldest, Block.Packing.SMALL, writer -> merge(inputs, oldest, writer));
+                if (oldest) {
+                    new Pruner(files, sealing, inputs, this::afterRow).prune();
+                }
+                reachedBytes = 0;
+                if (job.cut != Cut.NONE && oldest) {
+                    seal(job);
+                } else {
+                    files.replace(inputs, write(inputs, oldest, null));
+                }
                 // A smaller merge may have been done in place of the one that is still put off.
                 putOff.compareAndSet(oldest, false);
                 if (oldest) {
                     underestimateBytes = 0;
                 }
-                return merged;
+                return true;
             } catch (CancellationException _) {
-                return null;
-            } catch (Corruption damage) {
-                throw damage;
+                return false;
             } catch (StorageFailure unwritten) {
+                if (unwritten instanceof Corruption || files.isInDoubt()) {
+                    throw unwritten;
+                }
                 if (whole) {
                     underestimateBytes =
                             Math.max(underestimateBytes, reachedBytes - MergePolicy.estimateLiveBytes(inputs));
                 }
                 warnOnce(String.valueOf(unwritten.getMessage()));
-                return null;
+                return false;
             }
         }
 
-        private void merge(List<SortedFile> inputs, boolean oldest, SortedFileWriter writer) {
+        private void seal(Job job) {
+            try (Sealer sealer = new Sealer(files, sealing, job.cut)) {
+                SortedFile rest = write(job.inputs, true, sealer);
+                files.seal(job.inputs, rest, sealer.runs());
+                LOG.info(
+                        "Sealed {} MiB of finished rows in {}{}",
+                        sealer.sizeBytes() >> 20,
+                        files.folder(),
+                        job.cut == Cut.GATHER ? ", into files that are final" : "");
+            }
+        }
+
+        private SortedFile write(List<SortedFile> inputs, boolean oldest, @Nullable Sealer sealer) {
+            return files.write(oldest, Block.Packing.SMALL, writer -> merge(inputs, oldest, sealer, writer));
+        }
+
+        private void merge(List<SortedFile> inputs, boolean oldest, @Nullable Sealer sealer, SortedFileWriter writer) {
             if (!oldest) {
                 for (SortedFile input : inputs) {
                     input.ranges.effects().forEach(writer::add);
                     writer.countHidden(input.hiddenRows);
                 }
             }
-            Pace pace = new Pace(PARTS_OF_A_CORE);
-            try (MergedFiles rows = new MergedFiles(inputs, LEAST_KEY, null, new BlockPool())) {
+            List<SealedRun> runs = sealer == null ? List.of() : sealer.taken;
+            try (MergedFiles rows =
+                    new MergedFiles(inputs, runs, MergedFiles.NO_SKIPPING, LEAST_KEY, null, new BlockPool())) {
                 for (boolean more = rows.seek(LEAST_KEY); more; more = rows.next()) {
-                    if (!oldest || rows.row().kind() != Effect.Kind.DELETE) {
+                    boolean stays = !oldest || rows.row().kind() != Effect.Kind.DELETE;
+                    if (stays && (sealer == null || !sealer.take(rows.row()))) {
                         writer.add(rows.row());
                     }
-                    requireLeaveToGoOn(writer.sizeBytes());
-                    if (files.files().size() < FILES_FOR_HASTE && !merges.areAwaited()) {
-                        pace.step();
-                    }
+                    afterRow(writer.sizeBytes() + (sealer == null ? 0 : sealer.sizeBytes()));
                 }
+            }
+            if (sealer != null) {
+                sealer.finish();
             }
             if (!oldest) {
                 long freed = MergePolicy.sum(inputs, file -> file.sizeBytes) - writer.sizeBytes();
                 writer.countDead(Math.max(0, MergePolicy.sum(inputs, file -> file.deadBytes) - Math.max(0, freed)));
+            }
+        }
+
+        private void afterRow(long sizeBytes) {
+            requireLeaveToGoOn(sizeBytes);
+            if (files.files().size() < FILES_FOR_HASTE && !merges.areAwaited()) {
+                pace.step();
             }
         }
 
@@ -286,7 +367,7 @@ final class Merger {
             if (stopped) {
                 throw new CancellationException();
             }
-            if (sizeBytes - writtenBytes >= BYTES_BETWEEN_LOOKS_AT_THE_DISK) {
+            if (Math.abs(sizeBytes - writtenBytes) >= BYTES_BETWEEN_LOOKS_AT_THE_DISK) {
                 writtenBytes = sizeBytes;
                 if (files.spareBytes() < 0) {
                     throw new StorageFailure("the disk filled up while it ran");

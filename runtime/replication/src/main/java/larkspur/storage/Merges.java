@@ -46,11 +46,11 @@ public final class Merges {
     }
 
     /**
-     * The room that must stay free, so that the largest database can be merged whole or fetched again. What merges have written so
+     * The room that must stay free, so that the largest database can be merged whole or fetched again. Final runs need none of it. What merges have written so
      * far is part of that room. Any thread may ask.
      */
     public long reservedBytes() {
-        long largest = mergers.stream().mapToLong(Merger::storedBytes).max().orElse(0);
+        long largest = mergers.stream().mapToLong(Merger::mergeableBytes).max().orElse(0);
         return Math.max(
                 0, largest - mergers.stream().mapToLong(Merger::writtenBytes).sum());
     }

@@ -2,6 +2,7 @@ package larkspur.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Optional;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -56,7 +57,7 @@ final class RocksImport {
             rows.status();
             writer.finish(true);
             try (SortedFile copy = new SortedFile(disk, folder, NAME)) {
-                return new Manifest(0, checkpoint, List.of(Manifest.Entry.of(copy)));
+                return new Manifest(0, checkpoint, List.of(Manifest.Entry.of(copy, Cut.NONE)), Optional.empty());
             }
         } catch (RocksDBException e) {
             if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {

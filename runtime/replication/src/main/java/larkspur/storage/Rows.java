@@ -41,6 +41,10 @@ public final class Rows {
     private Position applied;
     private Position frozenAt;
     private Position checkpoint;
+    /** What the last applied entry asks for, until it has been frozen. */
+    private Cut cutAtApplied = Cut.NONE;
+
+    private Cut frozenCut = Cut.NONE;
 
     public Rows(Database database) {
         this.database = database;
@@ -77,6 +81,14 @@ public final class Rows {
         return stage;
     }
 
+    /**
+     * Whether the rows must be frozen before the next entry is applied, for this replica to seal the same files as its peers. With a full
+     * disk that is not worth the wait.
+     */
+    public boolean isAtCut() {
+        return cutAtApplied != Cut.NONE && stage != Stage.PUT_OFF;
+    }
+
     /** The heap taken by what has been applied since the last freeze. */
     public long recentBytes() {
         return draft == null ? recent.heapBytes() + gatheredBytes : draft.committedRecentBytes();
@@ -96,7 +108,7 @@ public final class Rows {
         if (draft != null || gatheredBytes >= GATHERED_BYTES) {
             withCommittedRows(() -> {});
         }
-        applied = entry;
+        reach(entry, effects);
     }
 
     public void freeze() {
@@ -105,6 +117,8 @@ public final class Rows {
             Layer empty = frozen;
             frozen = recent;
             frozenAt = applied;
+            frozenCut = cutAtApplied;
+            cutAtApplied = Cut.NONE;
             recent = empty;
         });
     }
@@ -122,7 +136,8 @@ public final class Rows {
         advance(stage == Stage.PUT_OFF ? stage : Stage.RIPE, Stage.WRITING);
         Layer layer = frozen;
         Position position = frozenAt;
-        worker.call(() -> tryToWrite(layer, position), written -> {
+        Cut cut = frozenCut;
+        worker.call(() -> tryToWrite(layer, position, cut), written -> {
             advance(Stage.WRITING, written ? Stage.IDLE : Stage.PUT_OFF);
             if (written) {
                 frozen.clear();
@@ -135,15 +150,15 @@ public final class Rows {
     /** Makes a whole checkpoint on the calling thread, for rows that no node is using. */
     public void checkpointNow() {
         freeze();
-        database.write(frozen.effects(), frozenAt);
+        database.write(frozen.effects(), frozenAt, frozenCut);
         advance(Stage.FROZEN, Stage.IDLE);
         frozen.clear();
         checkpoint = frozenAt;
     }
 
-    private boolean tryToWrite(Layer layer, Position position) {
+    private boolean tryToWrite(Layer layer, Position position, Cut cut) {
         try {
-            database.write(layer.effects(), position);
+            database.write(layer.effects(), position, cut);
             return true;
         } catch (DiskFull _) {
             return false;
@@ -189,8 +204,9 @@ public final class Rows {
         }
     }
 
-    void reach(Position entry) {
+    void reach(Position entry, ByteString effects) {
         applied = entry;
+        cutAtApplied = Cut.of(effects);
     }
 
     /** As {@link #recentBytes}, with a draft's writes. */
@@ -212,7 +228,7 @@ public final class Rows {
         if (recent.forgetNew(effect, undo)) {
             return;
         }
-        if (stage == Stage.FROZEN && frozen.forgetNew(effect, undo)) {
+        if (stage == Stage.FROZEN && frozenCut == Cut.NONE && frozen.forgetNew(effect, undo)) {
             recent.forget(effect.toKey(), undo);
         } else {
             recent.put(effect, undo);

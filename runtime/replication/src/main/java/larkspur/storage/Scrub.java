@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.Set;
 import java.util.Comparator;
 import java.util.Optional;
 
@@ -11,6 +12,8 @@ final class Scrub {
     private String name = "";
 
     private long offset;
+    /** Of the sealed file that is being read. */
+    private SealedName content = new SealedName();
 
     Scrub(FileSet files) {
         this.files = files;
@@ -18,7 +21,7 @@ final class Scrub {
 
     /** See {@link Database#scrub}. */
     boolean step(int bytes) {
-        if (verifyNext(bytes)) {
+        if (verifyNext(bytes) || verifyNextSealed(bytes)) {
             return false;
         }
         name = "";
@@ -40,6 +43,31 @@ final class Scrub {
                 file.verify(from, offset);
             });
             return next.isPresent();
+        } finally {
+            files.release();
+        }
+    }
+
+    /** Their names come after all others. */
+    private boolean verifyNextSealed(int bytes) {
+        files.acquire();
+        try {
+            Set<String> all = files.sealed().names;
+            if (offset == 0 || !all.contains(name)) {
+                Optional<String> next = all.stream().filter(other -> other.compareTo(name) > 0).min(Comparator.naturalOrder());
+                if (next.isEmpty()) {
+                    return false;
+                }
+                name = next.get();
+                content = new SealedName();
+            }
+            offset = 0;
+            if (content.read(files.disk(), files.folder() + "/" + name, bytes)) {
+                content.require(files.folder(), name);
+            } else {
+                offset = content.readBytes();
+            }
+            return true;
         } finally {
             files.release();
         }

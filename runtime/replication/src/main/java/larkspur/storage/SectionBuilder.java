@@ -14,6 +14,7 @@ final class SectionBuilder {
     /** Keeps a block's place within an int, whatever the size of the rows. */
     private static final int MOST_BYTES = 64 << 20;
 
+    private final Shape shape;
     private final List<byte[]> separators = new ArrayList<>();
     private final List<Integer> blockEnds = new ArrayList<>();
     private long[] hashes = new long[16];
@@ -22,6 +23,19 @@ final class SectionBuilder {
     private long blocksAt;
     private byte[] lastKey = new byte[0];
     private int lastKeyLength;
+
+    SectionBuilder(Shape shape) {
+        this.shape = shape;
+    }
+
+    Key lastKey() {
+        return new Key(Arrays.copyOf(lastKey, lastKeyLength));
+    }
+
+    /** Whether the row's prefix is not that of the row before. */
+    boolean startsPrefix(KeyView row) {
+        return Arrays.mismatch(lastKey, 0, lastKeyLength, row.bytes, row.keyAt, row.keyEnd) < Key.PREFIX_BYTES;
+    }
 
     boolean isEmpty() {
         return rows == 0;
@@ -49,8 +63,11 @@ final class SectionBuilder {
         if (hashCount + 2 > hashes.length) {
             hashes = Arrays.copyOf(hashes, Math.min(MOST_HASHES, 16 * hashes.length));
         }
-        hashes[hashCount++] = BloomFilter.hash(row.bytes, row.keyAt, row.keyEnd);
-        if (length > Key.PREFIX_BYTES && (rows == 1 || shared < Key.PREFIX_BYTES)) {
+        // A key that is no longer than a prefix is its own.
+        if (shape.filtersKeys || length <= Key.PREFIX_BYTES) {
+            hashes[hashCount++] = BloomFilter.hash(row.bytes, row.keyAt, row.keyEnd);
+        }
+        if (shape.filtersPrefixes && length > Key.PREFIX_BYTES && (rows == 1 || shared < Key.PREFIX_BYTES)) {
             hashes[hashCount++] = BloomFilter.hash(row.bytes, row.keyAt, row.keyAt + Key.PREFIX_BYTES);
         }
         if (length > lastKey.length) {

@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.Executor;
 import larkspur.platform.Disk;
@@ -8,6 +9,7 @@ import larkspur.platform.Disk;
 public final class SortedEngine implements Database.Engine {
     private final Disk disk;
     private final Merges merges;
+    private final Sealing sealing;
 
     /** With one thread for all merges, which must run its tasks one after another. */
     public SortedEngine(Disk disk, Executor merges) {
@@ -15,6 +17,11 @@ public final class SortedEngine implements Database.Engine {
     }
 
     public SortedEngine(Disk disk, Merges merges) {
+        this(disk, merges, Sealing.NONE);
+    }
+
+    public SortedEngine(Disk disk, Merges merges, Sealing sealing) {
+        this.sealing = sealing;
         this.disk = disk;
         this.merges = merges;
     }
@@ -24,9 +31,9 @@ public final class SortedEngine implements Database.Engine {
         try {
             Manifest manifest = Manifest.read(disk, folder).orElseGet(() -> create(folder));
             FileSet files = new FileSet(disk, folder, manifest);
-            manifest.deleteOtherFiles(disk, folder);
+            manifest.deleteOtherFiles(disk, folder, files.sealed().names);
             files.recordFingerprints();
-            return new SortedDatabase(files, merges, onDamage);
+            return new SortedDatabase(files, merges, sealing, onDamage);
         } catch (Corruption damage) {
             onDamage.run();
             throw damage;
@@ -39,7 +46,7 @@ public final class SortedEngine implements Database.Engine {
             manifest = RocksImport.copy(real, folder);
         } else {
             requireNoFiles(folder);
-            manifest = new Manifest(0, Position.START, List.of());
+            manifest = new Manifest(0, Position.START, List.of(), Optional.empty());
         }
         manifest.write(disk, folder);
         return manifest;
@@ -75,9 +82,22 @@ public final class SortedEngine implements Database.Engine {
     /** A folder without a manifest passes: opening it either reads all of it or finds the damage. */
     @Override
     public void verify(String folder, Runnable onDamage) {
+        verify(folder, true, onDamage);
+    }
+
+    @Override
+    public void verifyUnsealed(String folder, Runnable onDamage) {
+        verify(folder, false, onDamage);
+    }
+
+    private void verify(String folder, boolean sealedToo, Runnable onDamage) {
         try {
-            for (Manifest.Entry entry :
-                    Manifest.read(disk, folder).map(Manifest::files).orElse(List.of())) {
+            Optional<Manifest> manifest = Manifest.read(disk, folder);
+            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, folder, found)).orElse(SealedRuns.NONE);
+            if (sealedToo) {
+                runs.files().forEach(file -> SealedName.verify(disk, folder, file.name()));
+            }
+            for (Manifest.Entry entry : manifest.map(Manifest::files).orElse(List.of())) {
                 try (SortedFile file = entry.open(disk, folder)) {
                     file.verify(0, file.sizeBytes);
                 }

@@ -20,7 +20,8 @@ final class SortedFileWriter implements AutoCloseable {
     private final Disk.File file;
     private final Block.Packing packing;
     private final EffectBuffer encoder = new EffectBuffer();
-    private final SectionBuilder section = new SectionBuilder();
+    private final Shape shape;
+    private final SectionBuilder section;
     private final List<Section.Place> sections = new ArrayList<>();
     private final DeletedRanges ranges = new DeletedRanges();
     private final CRC32C blockChecksums = new CRC32C();
@@ -34,6 +35,12 @@ final class SortedFileWriter implements AutoCloseable {
     private long deadBytes;
 
     SortedFileWriter(Disk.File file, Block.Packing packing) {
+        this(file, packing, Shape.ORDINARY);
+    }
+
+    SortedFileWriter(Disk.File file, Block.Packing packing, Shape shape) {
+        this.shape = shape;
+        this.section = new SectionBuilder(shape);
         this.packing = packing;
         this.file = file;
     }
@@ -49,18 +56,28 @@ final class SortedFileWriter implements AutoCloseable {
         }
         if (section.endsBefore(row, sizeBytes())) {
             endSection();
+        } else if (shape.isFullEnough(blockBytes) && section.startsPrefix(row)) {
+            endBlock();
         }
         section.add(row, blockBytes == 0, sizeBytes());
         int length = row.valueEnd - row.effectAt;
         if (length > block.length - blockBytes) {
-            block = Arrays.copyOf(block, Block.USUAL_BYTES + length);
+            block = Arrays.copyOf(block, blockBytes + length + Block.USUAL_BYTES);
         }
         System.arraycopy(row.bytes, row.effectAt, block, blockBytes, length);
+        if (shape != Shape.ORDINARY) {
+            // Whether a row came as an insert or as a put depends on when its replica checkpointed.
+            block[blockBytes] = Effect.Kind.INSERT.number;
+        }
         blockBytes += length;
         rowsOverOlder += row.kind() == Effect.Kind.INSERT ? 0 : 1;
-        if (blockBytes >= Block.USUAL_BYTES) {
+        if (shape.isFull(blockBytes)) {
             endBlock();
         }
+    }
+
+    Key lastKey() {
+        return section.lastKey();
     }
 
     /** Notes about how many rows of older files the deleted ranges hide. */

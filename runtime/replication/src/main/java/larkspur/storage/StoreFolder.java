@@ -1,5 +1,9 @@
 package larkspur.storage;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
@@ -205,19 +209,58 @@ public final class StoreFolder {
                 .map(name -> path(ROWS) + "/" + name);
     }
 
+    /** The room that {@link #drop} would make. Sealed files that the incoming snapshot has taken over would stay. */
     public long sizeOfRows() {
-        return filesOfRows()
-                .mapToLong(path -> {
-                    try (Disk.File file = disk.open(path)) {
-                        return file.size();
-                    }
-                })
-                .sum();
+        Set<String> taken = disk.list(incoming()).stream()
+                .filter(SealedName::is)
+                .map(name -> path(ROWS) + "/" + name)
+                .collect(Collectors.toSet());
+        return filesOfRows().filter(path -> !taken.contains(path)).mapToLong(this::sizeOf).sum();
+    }
+
+    private long sizeOf(String path) {
+        try (Disk.File file = disk.open(path)) {
+            return file.size();
+        }
+    }
+
+    /**
+     * Links into the incoming snapshot those of these sealed files that the rows have too. If the rows are known to be damaged, it reads each one through.
+     *
+     * @param wanted the sizes by name
+     * @return the names that need not be fetched
+     */
+    public Set<String> reuse(Map<String, Long> wanted) {
+        List<String> names = disk.list(path(ROWS)).stream().filter(wanted::containsKey).toList();
+        disk.linkAll(path(ROWS), incoming(), names);
+        boolean suspect = isMarkedDamaged();
+        Set<String> sound = new HashSet<>();
+        for (String name : names) {
+            if (Long.valueOf(sizeOf(incoming() + "/" + name)).equals(wanted.get(name)) && (!suspect || isSound(name))) {
+                sound.add(name);
+            } else {
+                disk.delete(incoming() + "/" + name);
+            }
+        }
+        return sound;
+    }
+
+    private boolean isSound(String incomingName) {
+        try {
+            SealedName.verify(disk, incoming(), incomingName);
+            return true;
+        } catch (Corruption _) {
+            return false;
+        }
     }
 
     /** Checks an outgoing snapshot, so that damage does not spread to a healthy node. */
-    public void verify(int node) {
-        engine.verify(outgoing(node), this::markDamaged);
+    public void verify(int node, boolean sealedFilesToo) {
+        if (sealedFilesToo) {
+            engine.verify(outgoing(node), this::markDamaged);
+        } else {
+            engine.verifyUnsealed(outgoing(node), this::markDamaged);
+        }
     }
 
     private void replaceRows() {

@@ -220,7 +220,7 @@ class RowsTest {
     void damageIsNotOfferedToAPeer() {
         spoilTheOnlyTable();
         rows.database().export(folder.outgoing(1));
-        assertThatThrownBy(() -> folder.verify(1)).isInstanceOf(Corruption.class);
+        assertThatThrownBy(() -> folder.verify(1, false)).isInstanceOf(Corruption.class);
     }
 
     @Test

@@ -52,6 +52,7 @@ final class Clerk implements Store.Leader {
         if (deposed) {
             return;
         }
+        store.cutIfDue();
         int table = random.nextInt(1, 3);
         int number = random.nextInt(KEYS);
         ByteString key = key(table, number);

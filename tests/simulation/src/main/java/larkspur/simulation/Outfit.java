@@ -1,5 +1,8 @@
 package larkspur.simulation;
 
+import java.util.SplittableRandom;
+import larkspur.node.SealedTables;
+import larkspur.storage.Sealing;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import larkspur.archive.StoreAddress;
@@ -22,7 +25,8 @@ record Outfit(long seed) implements Plant {
         Executor thread = machine.threads().apply("merges");
         return machine.with(new SortedEngine(
                 machine.disk(),
-                new Merges(thread, thread, bytes -> machine.disk().spareBytes("stores") < bytes)));
+                new Merges(thread, thread, bytes -> machine.disk().spareBytes("stores") < bytes),
+ sealing()));
     }
 
     @Override
@@ -32,11 +36,16 @@ record Outfit(long seed) implements Plant {
                 : Plant.super.engineOfARestore(disk);
     }
 
+    private Sealing sealing() {
+        Dice dice = new Dice(new SplittableRandom(seed));
+        return Extra.SEALED_FILES.isIn(seed)
+                ? new Sealing(SealedTables.all(), dice.oneOf(1, 500, 2000), dice.oneOf(2, 3, 6), dice.oneOf(200, 1000, 20_000))
+                : Sealing.NONE;
+    }
+
     /** A node halts when it comes upon a flipped bit in such a file, and no fault's end would start it again. */
     private boolean hasSortedFiles() {
-        return Extra.FAILING_DISKS.isIn(seed)
-                && seed % 2 == 1
-                && !Plan.of(seed).faults().contains(Fault.DAMAGED_DISK);
+        return (Extra.SEALED_FILES.isIn(seed) || (Extra.FAILING_DISKS.isIn(seed) && seed % 2 == 1)) && !Plan.of(seed).faults().contains(Fault.DAMAGED_DISK);
     }
 
     @Override

@@ -79,6 +79,7 @@ record Plan(
                                 Fault.OF_ANY_SEED.stream().filter(fault -> fault == certain || dice.chance(faultShare)),
                                 Extra.of(seed).stream().flatMap(extra -> extra.faults.stream()))
                         .distinct()
+                        .filter(fault -> fault != Fault.DAMAGED_DISK || !Extra.SEALED_FILES.isIn(seed))
                         .toList());
     }
 

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -29,6 +30,16 @@ class SameStore implements Store {
     @Override
     public boolean tryReading(Runnable reads, Runnable retry) {
         return inner.tryReading(reads, retry);
+    }
+
+    @Override
+    public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
+        return inner.readingBetween(firstMillis, lastMillis, reads);
+    }
+
+    @Override
+    public void cutIfDue() {
+        inner.cutIfDue();
     }
 
     @Override

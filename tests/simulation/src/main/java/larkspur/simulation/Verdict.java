@@ -70,6 +70,7 @@ final class Verdict {
         checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
         world.lookUps.judge(calls).ifPresent(failures::add);
         checkErasedRows(history, audit);
+        SealedCopies.count(world.fleet, world.story);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
     }

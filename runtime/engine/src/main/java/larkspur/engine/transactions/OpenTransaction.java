@@ -1,5 +1,6 @@
 package larkspur.engine.transactions;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -150,6 +151,11 @@ public final class OpenTransaction implements Transaction {
     @Override
     public <M> void scan(Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
         store.rows().scan(table, from, to, visitor);
+    }
+
+    @Override
+    public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
+        return store.readingBetween(firstMillis, lastMillis, reads);
     }
 
     @Override

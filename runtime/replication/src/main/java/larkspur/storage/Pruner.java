@@ -1,0 +1,128 @@
+package larkspur.storage;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import larkspur.spi.SealedTable;
+
+/**
+ * Takes out of the sealed files the rows that a store's oldest files delete or erase, so that a merge of those may then drop its deletes.
+ * Such rows are hidden already. So each file is replaced by itself, which needs little room, and a crash at any point changes no row.
+ * A file's replacement depends only on the rows that are left, so replicas that prune at different times end with the same files.
+ */
+final class Pruner {
+    private final FileSet set;
+    private final Sealing sealing;
+    private final List<SortedFile> inputs;
+    private final LongConsumer afterRow;
+    private final DeletedRanges ranges = new DeletedRanges();
+    private final SealedReads reads;
+    private final BlockPool blocks = new BlockPool();
+    private final Block block = blocks.take();
+
+    /** @param afterRow hears how many bytes are being written, and may throw to end the work */
+    Pruner(FileSet set, Sealing sealing, List<SortedFile> inputs, LongConsumer afterRow) {
+        this.set = set;
+        this.sealing = sealing;
+        this.inputs = inputs;
+        this.afterRow = afterRow;
+        this.reads = new SealedReads(sealing);
+        inputs.forEach(input -> input.ranges.effects().forEach(ranges::add));
+    }
+
+    void prune() {
+        if (set.sealed().files().anyMatch(this::isDeleted)) {
+            set.replaceSealed(set.sealed().map(file -> isDeleted(file) ? Stream.empty() : Stream.of(file)));
+        }
+        sealing.tables().entrySet().stream()
+                .filter(table -> !set.sealed().of(table.getKey()).isEmpty())
+                .sorted(Map.Entry.comparingByKey())
+                .toList()
+                .forEach(table -> prune(table.getKey(), table.getValue()));
+    }
+
+    private boolean isDeleted(SealedFile file) {
+        Key end = ranges.endOf(file.summary.firstKey());
+        return end != null && file.summary.lastKey().isBefore(end);
+    }
+
+    private void prune(int table, SealedTable rules) {
+        List<SealedRun> runs = set.sealed().of(table);
+        List<Walk> walks = runs.stream().map(run -> new Walk(run, rules)).toList();
+        long latestMillis =
+                runs.stream().mapToLong(run -> run.times.lastMillis()).max().orElseThrow();
+        Key start = Key.startOf(table);
+        try (MergedFiles rows = new MergedFiles(inputs, start, Key.startOf(table + 1), blocks)) {
+            for (boolean more = rows.seek(start); more; more = rows.next()) {
+                EffectReader row = rows.row();
+                boolean isNew =
+                        rules instanceof SealedTable.Listed listed && listed.millisOf(row.keyInTable()) > latestMillis;
+                if (!isNew
+                        && (row.kind() == Effect.Kind.DELETE
+                                || rules.examine(row.keyInTable(), row.value()).erases())) {
+                    Key key = row.toKey();
+                    walks.forEach(walk -> walk.remove(key));
+                }
+                afterRow.accept(0);
+            }
+        }
+        walks.forEach(walk -> walk.passFilesBefore(walk.run.files.size()));
+    }
+
+    /** Goes through one run in the order of its keys. */
+    private final class Walk {
+        private final SealedRun run;
+        private final SealedTable rules;
+        /** Those of the current file. */
+        private final Set<Key> unwanted = new HashSet<>();
+
+        private int current;
+
+        Walk(SealedRun run, SealedTable rules) {
+            this.run = run;
+            this.rules = rules;
+        }
+
+        void remove(Key key) {
+            passFilesBefore(run.numberOf(key, key.head()));
+            if (reads.find(List.of(run), key, block, true)) {
+                unwanted.add(key);
+            }
+        }
+
+        void passFilesBefore(int number) {
+            for (; current < number; current++) {
+                SealedFile file = run.files.get(current);
+                if (!unwanted.isEmpty() || ranges.overlaps(file.summary.firstKey(), file.summary.lastKey())) {
+                    rewrite(file);
+                    unwanted.clear();
+                }
+            }
+        }
+
+        private void rewrite(SealedFile old) {
+            Key from = old.summary.firstKey();
+            FileCursor rows = new FileCursor(old.open(true), 0, Key.startOf(run.table + 1), blocks);
+            RunWriter writer = new RunWriter(set, rules, Long.MAX_VALUE);
+            try (writer) {
+                for (boolean more = rows.seek(from, from.head(), OptionalLong.empty()); more; more = rows.next()) {
+                    EffectReader row = rows.row();
+                    Key key = row.toKey();
+                    if (!unwanted.contains(key) && ranges.endOf(key) == null) {
+                        writer.add(row, rules.examine(row.keyInTable(), row.value()));
+                    }
+                    afterRow.accept(writer.sizeBytes());
+                }
+                List<SealedFile> left = writer.finish();
+                set.replaceSealed(set.sealed().map(file -> file.equals(old) ? left.stream() : Stream.of(file)));
+            } finally {
+                rows.release();
+                set.discard(writer.written());
+            }
+        }
+    }
+}

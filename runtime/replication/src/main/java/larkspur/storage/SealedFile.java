@@ -1,0 +1,136 @@
+package larkspur.storage;
+
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link SortedFile} of one table's finished rows, with no deletes, under a {@link SealedName}. It is opened when a read first needs
+ * it, so a start and a follower open none.
+ */
+final class SealedFile {
+    /** What the list of runs says of a file. The fingerprint tells cheaply whether the name still belongs to it. */
+    record Summary(String name, long fingerprint, long sizeBytes, long rows, Key firstKey, Key lastKey, Span times) {
+        void writeTo(DataOutput out) throws IOException {
+            writeBytes(out, name.getBytes(StandardCharsets.US_ASCII));
+            out.writeLong(fingerprint);
+            out.writeLong(sizeBytes);
+            out.writeLong(rows);
+            writeBytes(out, firstKey.bytes());
+            writeBytes(out, lastKey.bytes());
+            out.writeLong(times.firstMillis());
+            out.writeLong(times.lastMillis());
+        }
+
+        static Summary read(ByteBuffer in) {
+            return new Summary(
+                    new String(readBytes(in), StandardCharsets.US_ASCII),
+                    in.getLong(),
+                    in.getLong(),
+                    in.getLong(),
+                    new Key(readBytes(in)),
+                    new Key(readBytes(in)),
+                    new Span(in.getLong(), in.getLong()));
+        }
+
+        private static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
+            out.writeInt(bytes.length);
+            out.write(bytes);
+        }
+
+        private static byte[] readBytes(ByteBuffer in) {
+            byte[] bytes = new byte[in.getInt()];
+            in.get(bytes);
+            return bytes;
+        }
+    }
+
+    final Summary summary;
+    private final Disk disk;
+    private final String folder;
+    private volatile @Nullable SortedFile opened;
+    /** What an opening in the background met. The read that asked for it throws this, and the next tries again. */
+    private volatile @Nullable StorageFailure failure;
+
+    private volatile boolean used;
+    private boolean retired;
+
+    SealedFile(Disk disk, String folder, Summary summary) {
+        this.disk = disk;
+        this.folder = folder;
+        this.summary = summary;
+    }
+
+    String name() {
+        return summary.name;
+    }
+
+    /** The caller must hold the files of its {@link FileSet}, or be the merge that reaches the oldest. */
+    SortedFile open(boolean mayWait) {
+        SortedFile file = opened;
+        if (!used) {
+            used = true;
+        }
+        if (file != null) {
+            return file;
+        }
+        StorageFailure found = failure;
+        if (found != null) {
+            failure = null;
+            throw found;
+        }
+        if (!mayWait) {
+            throw new NotCached(() -> fetch(_ -> {}));
+        }
+        return openNow();
+    }
+
+    /** Opens it and runs some reads, only to fill the caches. Any thread may call this at any time. */
+    synchronized void fetch(Consumer<SortedFile> reads) {
+        try {
+            if (!retired) {
+                reads.accept(openNow());
+            }
+        } catch (StorageFailure found) {
+            failure = opened == null ? found : null;
+        }
+    }
+
+    private synchronized SortedFile openNow() {
+        SortedFile file = opened;
+        if (file == null) {
+            file = new SortedFile(disk, folder, summary.name, 0);
+            if (file.fingerprint != summary.fingerprint) {
+                file.close();
+                throw new Corruption(folder + "/" + summary.name + " is not the file that was sealed under that name");
+            }
+            opened = file;
+        }
+        return file;
+    }
+
+    /** Gives up its open file, if no read has come since the last call. The caller closes that once earlier readers are done. */
+    synchronized @Nullable SortedFile detachIfIdle() {
+        SortedFile idle = used ? null : opened;
+        used = false;
+        if (idle != null) {
+            opened = null;
+        }
+        return idle;
+    }
+
+    /** Closes it for good. No reader may be left. */
+    synchronized void retire() {
+        retired = true;
+        SortedFile file = opened;
+        opened = null;
+        if (file != null) {
+            file.close();
+        }
+    }
+}

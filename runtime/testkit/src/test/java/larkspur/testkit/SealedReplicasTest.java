@@ -1,0 +1,202 @@
+package larkspur.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.time.Duration;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import larkspur.platform.Loop;
+import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
+import larkspur.replication.Machine;
+import larkspur.replication.Store;
+import larkspur.spi.SealedTable;
+import larkspur.spi.Table;
+import larkspur.storage.Merges;
+import larkspur.storage.SealedName;
+import larkspur.storage.Sealing;
+import larkspur.storage.SortedEngine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sealed files in a group of three. */
+class SealedReplicasTest {
+    private static final List<Integer> NODES = List.of(0, 1, 2);
+    private static final String ROWS = "stores/test-0/rows";
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            simulation,
+            Office.TINY,
+            machine -> sealing(machine, Diary.sealing(60_000, 20_000)),
+            (process, stores) -> stores.place(
+                    new GroupId("test", 0), Assignment.founding(NODES), store -> new Writer(store, process.loop())));
+    private boolean writing = true;
+    private int minute;
+
+    private static Machine sealing(Machine machine, Sealing sealing) {
+        Executor thread = machine.threads().apply("merges");
+        return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, _ -> false), sealing));
+    }
+
+    @Test
+    void replicasSealTheSameFiles() {
+        NODES.forEach(cluster::start);
+        writeFor(20);
+
+        assertThat(sealedOn(0)).hasSizeGreaterThan(20).isEqualTo(sealedOn(1)).isEqualTo(sealedOn(2));
+    }
+
+    @Test
+    void aReplicaThatWasAwayCopiesOnlyTheFilesThatItLacks() {
+        NODES.forEach(cluster::start);
+        writeFor(60);
+        cluster.kill(2);
+        writeFor(12);
+        long missedBytes = sizeOf(0, sealedOn(0)) - sizeOf(2, sealedOn(2));
+
+        long sentBytes = bytesReadWhile(2, () -> cluster.start(2));
+
+        // The sender reads a file once to check it, and once to send it.
+        assertThat(sentBytes).isBetween(missedBytes, 3 * missedBytes).isLessThan(sizeOf(0, sealedOn(0)));
+        assertThat(sealedOn(2)).isEqualTo(sealedOn(0));
+    }
+
+    @Test
+    void aDamagedFileIsFetchedAgainAndTheOthersAreKept() {
+        NODES.forEach(cluster::start);
+        writeFor(30);
+        String name = sealedOn(2).iterator().next();
+        cluster.disk(2).flipBit(ROWS + "/" + name, 9);
+
+        simulation.runUntil(() -> cluster.stores(2).status().getFirst().damaged(), Duration.ofMinutes(5));
+        long sentBytes = bytesReadWhile(2, () -> {});
+
+        SealedName.verify(cluster.disk(2), ROWS, name);
+        assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
+    }
+
+    @Test
+    void aDamagedFileIsNotPassedOn() {
+        NODES.forEach(cluster::start);
+        writeFor(20);
+        cluster.kill(2);
+        cluster.disk(2).wipe();
+        simulation.runFor(Duration.ofSeconds(5));
+        int leader = cluster.stores(0).status().getFirst().leadership().node();
+        String name = sealedOn(leader).iterator().next();
+        cluster.disk(leader).flipBit(ROWS + "/" + name, 9);
+
+        cluster.start(2);
+        simulation.runFor(Duration.ofSeconds(40));
+
+        NODES.forEach(node -> SealedName.verify(cluster.disk(node), ROWS, name));
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 6));
+    }
+
+    /** The clerks replace and delete sealed rows all the time, and check every read. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyReplicaKeepsExactlyTheAcknowledgedRowsThroughPowerCutsAndLostDisks(int seed) {
+        Sealing sealing = new Sealing(Map.of(1, new AnyRows(), 2, new AnyRows()), 20_000, 3, 5000);
+        Office office = new Office(seed, 3, Office.TINY, machine -> sealing(machine, sealing));
+        Random random = new Random(seed);
+        for (int round = 0; round < 8; round++) {
+            office.nodes.forEach(office::awaitReady);
+            int node = random.nextInt(3);
+            office.cluster.losePowerAtChange(node, random.nextInt(1, 1500));
+            office.run(random.nextInt(2, 12));
+            office.cluster.losePower(node);
+            if (random.nextInt(4) == 0) {
+                office.cluster.disk(node).wipe();
+            }
+            office.cluster.start(node);
+        }
+
+        office.checkEveryReplica();
+        assertThat(office.cluster.disk(0).list(ROWS)).anyMatch(SealedName::is);
+    }
+
+    private void writeFor(int seconds) {
+        writing = true;
+        simulation.runFor(Duration.ofSeconds(seconds));
+        writing = false;
+        simulation.runFor(Duration.ofSeconds(8));
+    }
+
+    /** By the node's peers, until it has caught up. */
+    private long bytesReadWhile(int node, Runnable start) {
+        long before = cluster.disk(0).readBytes() + cluster.disk(1).readBytes();
+        start.run();
+        simulation.runUntil(
+                () -> cluster.stores(node).status().getFirst().ready() && sealedOn(node).equals(sealedOn(0)),
+                Office.PATIENCE);
+        return cluster.disk(0).readBytes() + cluster.disk(1).readBytes() - before;
+    }
+
+    private Set<String> sealedOn(int node) {
+        return new TreeSet<>(
+                cluster.disk(node).list(ROWS).stream().filter(SealedName::is).toList());
+    }
+
+    private long sizeOf(int node, Set<String> names) {
+        return names.stream()
+                .mapToLong(name -> cluster.disk(node).open(ROWS + "/" + name).size())
+                .sum();
+    }
+
+    /** Writes about 50 KB of entries a second. */
+    private final class Writer extends Idler {
+        private final Store store;
+        private final Loop loop;
+        private final Random random = new Random(minute);
+        private boolean deposed;
+
+        Writer(Store store, Loop loop) {
+            this.store = store;
+            this.loop = loop;
+            work();
+        }
+
+        private void work() {
+            if (deposed) {
+                return;
+            }
+            store.cutIfDue();
+            for (int writer = 0; writing && writer < 8; writer++) {
+                store.insert(Diary.entry(writer, ++minute), Diary.row(Diary.FINISHED, 0, DiaryStore.text(random)));
+            }
+            loop.schedule(Duration.ofMillis(20), this::work);
+        }
+
+        @Override
+        public void deposed() {
+            deposed = true;
+        }
+    }
+
+    /** Seals most rows, whatever they hold. */
+    private static final class AnyRows implements SealedTable {
+        @Override
+        public Table<?> table() {
+            return new Table<>('a', Empty.getDefaultInstance());
+        }
+
+        @Override
+        public Facts examine(ByteString key, ByteString row) {
+            return new Facts(row.size() % 8 != 0, row.size() % 8 == 1, 0, 0);
+        }
+    }
+}
