@@ -46,7 +46,10 @@ class SealingIT {
             assertThat(shop.list("bob")).containsExactlyElementsOf(bobs.reversed());
             assertThat(Storefront.body(shop.place("bob", "key-3", Basket.PLAIN), 202))
                     .isEqualTo(bobs.get(3));
-            assertThat(cluster.run("export", "--accepted-from=" + bobs.get(5).path("accepted_at").asString())
+            assertThat(cluster.run(
+                                    "export",
+                                    "--accepted-from="
+                                            + bobs.get(5).path("accepted_at").asString())
                             .succeeded()
                             .out()
                             .lines())

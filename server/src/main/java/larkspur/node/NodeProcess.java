@@ -196,7 +196,9 @@ final class NodeProcess {
                 settings.id(),
                 settings.dataDir(),
                 random,
-                room.limits(), SealedTables.sealing(), room::isShortWith);
+                room.limits(),
+                SealedTables.sealing(),
+                room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));

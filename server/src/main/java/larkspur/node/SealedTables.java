@@ -18,7 +18,9 @@ public final class SealedTables {
     public static Map<Integer, SealedTable> all() {
         return Intake.SEALED_TABLES.stream()
                 .collect(Collectors.toMap(
-                        rules -> Byte.toUnsignedInt(TableByte.of(Intake.NUMBER, rules.table().name())), rules -> rules));
+                        rules -> Byte.toUnsignedInt(
+                                TableByte.of(Intake.NUMBER, rules.table().name())),
+                        rules -> rules));
     }
 
     /** As a real node seals them. */

@@ -2,13 +2,13 @@ package larkspur.intake.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderLayout;
@@ -51,7 +51,8 @@ public final class ClientKeys {
 
     /** @param text the key as its client sent it */
     public static @Nullable KeyRow find(Transaction tx, Key key, String text) {
-        return DatedKeys.lookUp(tx, text, () -> Optional.ofNullable(find(tx, key.row()))).orElse(null);
+        return DatedKeys.lookUp(tx, text, () -> Optional.ofNullable(find(tx, key.row())))
+                .orElse(null);
     }
 
     private static @Nullable KeyRow find(Transaction tx, ByteString name) {

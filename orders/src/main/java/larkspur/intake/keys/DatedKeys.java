@@ -1,9 +1,9 @@
 package larkspur.intake.keys;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.tables.Tables;
@@ -43,7 +43,9 @@ public final class DatedKeys {
             return row.setUndated(true);
         }
         long aheadMillis = millisOf(key) - Stamps.millis(row.getStamp());
-        return aheadMillis > FURTHEST_AHEAD.toMillis() ? row.setDatedFarAhead(true) : row.setDateFromStampMillis(aheadMillis);
+        return aheadMillis > FURTHEST_AHEAD.toMillis()
+                ? row.setDatedFarAhead(true)
+                : row.setDateFromStampMillis(aheadMillis);
     }
 
     /** Runs a look-up of this key's row. If the key is dated, that skips the sealed files whose keys all have other dates. */

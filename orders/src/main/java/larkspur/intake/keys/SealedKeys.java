@@ -1,7 +1,7 @@
 package larkspur.intake.keys;
 
-import larkspur.intake.v1.KeyRow;
 import com.google.protobuf.ByteString;
+import larkspur.intake.v1.KeyRow;
 import larkspur.spi.SealedTable;
 import larkspur.spi.Table;
 import larkspur.spi.UnreadableException;

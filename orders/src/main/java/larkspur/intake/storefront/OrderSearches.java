@@ -1,12 +1,12 @@
 package larkspur.intake.storefront;
 
-import java.util.function.BiPredicate;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import larkspur.events.OrderRef;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.orders.OrderKeys;
@@ -53,7 +53,9 @@ public final class OrderSearches {
             }
             return goesOn;
         };
-        long firstMillis = search.hasStamp() ? Stamps.millis(search.getStamp()) : search.getSpan().getFrom();
+        long firstMillis = search.hasStamp()
+                ? Stamps.millis(search.getStamp())
+                : search.getSpan().getFrom();
         long lastMillis = search.hasStamp() ? firstMillis : search.getSpan().getBefore() - 1;
         tx.readingBetween(firstMillis, lastMillis, () -> {
             tx.scan(OrderLayout.ROWS, search.getFrom(), end, visitor);

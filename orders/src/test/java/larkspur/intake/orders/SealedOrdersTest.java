@@ -21,7 +21,8 @@ class SealedOrdersTest {
     void aCustomersOrdersOfATimeBeginAfterTheirLaterOnes() {
         ByteString first = orders.firstKey(ADA, Bytes.after(ADA), MILLIS);
 
-        assertThat(first).isEqualTo(OrderRef.of("ada", Stamps.firstAt(MILLIS + 1) - 1).key());
+        assertThat(first)
+                .isEqualTo(OrderRef.of("ada", Stamps.firstAt(MILLIS + 1) - 1).key());
     }
 
     @Test

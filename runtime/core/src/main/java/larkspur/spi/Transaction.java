@@ -1,10 +1,10 @@
 package larkspur.spi;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.platform.ShardRange;
 import larkspur.spi.v1.Envelope;

@@ -1,6 +1,5 @@
 package larkspur.engine;
 
-import larkspur.platform.Feature;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.Slot;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.RecoveryReply;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.spi.Call;
 import larkspur.spi.Message;

@@ -1,6 +1,5 @@
 package larkspur.replication;
 
-import larkspur.storage.Sealing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import larkspur.platform.Ticker;
 import larkspur.storage.FileDisk;
 import larkspur.storage.HungDiskGuard;
 import larkspur.storage.Merges;
+import larkspur.storage.Sealing;
 import larkspur.storage.SortedEngine;
 
 /** A node's stores on real files and threads. */
@@ -60,7 +60,9 @@ public final class DiskStores implements AutoCloseable {
             int node,
             Path folder,
             RandomGenerator random,
-            Limits limits, Sealing sealing, LongPredicate shortWith) {
+            Limits limits,
+            Sealing sealing,
+            LongPredicate shortWith) {
         disk = new FileDisk(folder);
         logFolder = new FileDisk(folder.resolve("log"));
         merges = new Merges(usualMerges, reliefMerges, shortWith);

@@ -1,7 +1,5 @@
 package larkspur.replication;
 
-import larkspur.storage.Span;
-import larkspur.storage.Cut;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,12 +17,14 @@ import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
+import larkspur.storage.Cut;
 import larkspur.storage.Draft;
 import larkspur.storage.Effect.Kind;
 import larkspur.storage.Key;
 import larkspur.storage.NotCached;
 import larkspur.storage.Position;
 import larkspur.storage.Rows;
+import larkspur.storage.Span;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,13 +1,12 @@
 package larkspur.replication;
 
-import java.util.function.Supplier;
-import larkspur.storage.SealedName;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
@@ -19,6 +18,7 @@ import larkspur.replication.v1.Round;
 import larkspur.replication.v1.SnapshotRequest;
 import larkspur.storage.Checksum;
 import larkspur.storage.Database;
+import larkspur.storage.SealedName;
 import larkspur.storage.StoreFolder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +71,7 @@ final class SnapshotFetcher {
     private long refusedBytes;
 
     private long refusedMergeableBytes;
- private long refusedAt;
+    private long refusedAt;
 
     SnapshotFetcher(Host host) {
         this.host = host;
@@ -90,7 +90,9 @@ final class SnapshotFetcher {
                 && earlier.transfer.replica.equals(replica)
                 && earlier.transfer.source == source
                 && earlier.transfer.offer == Offer.USUAL;
-        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source, Offer.USUAL, earlier == null ? null : earlier.transfer);
+        transfer = earlier != null && resumes
+                ? earlier.transfer
+                : new Transfer(replica, source, Offer.USUAL, earlier == null ? null : earlier.transfer);
         transfer.begin();
     }
 
@@ -195,7 +197,7 @@ final class SnapshotFetcher {
                             .setRound(round)
                             .setLineage(manifest.getLineage())
                             .setReadThrough(offer != Offer.USUAL)
-.setLeastIndex(replica.baseIndex()));
+                            .setLeastIndex(replica.baseIndex()));
         }
 
         private void ask(Envelope.Builder request) {
@@ -280,15 +282,22 @@ final class SnapshotFetcher {
                     () -> {
                         try {
                             Set<String> names = work.get();
-                            List<Manifest.File> found = files.stream().filter(file -> names.contains(file.getName())).toList();
-                            long wantedBytes = unfetchedBytes - found.stream().mapToLong(Manifest.File::getSize).sum();
+                            List<Manifest.File> found = files.stream()
+                                    .filter(file -> names.contains(file.getName()))
+                                    .toList();
+                            long wantedBytes = unfetchedBytes
+                                    - found.stream()
+                                            .mapToLong(Manifest.File::getSize)
+                                            .sum();
                             Runnable noteFound = () -> found.forEach(file -> fetched.put(file, file.getSize()));
                             // A store also needs room to be merged. A node that is short shuts all its shards.
-                            if (isNew && host.machine.engine().isShortWith(wantedBytes + headroomBytes, mergeableBytes)) {
- return () -> refuse(wholeBytes, mergeableBytes);
+                            if (isNew
+                                    && host.machine.engine().isShortWith(wantedBytes + headroomBytes, mergeableBytes)) {
+                                return () -> refuse(wholeBytes, mergeableBytes);
                             }
                             long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);
-                            boolean fitsInstead = missingBytes > 0 && missingBytes <= replica.folder().sizeOfRows();
+                            boolean fitsInstead = missingBytes > 0
+                                    && missingBytes <= replica.folder().sizeOfRows();
                             return () -> {
                                 noteFound.run();
                                 if (missingBytes <= 0) {
@@ -317,15 +326,19 @@ final class SnapshotFetcher {
                         && manifest.getFilesList().stream().anyMatch(file -> SealedName.is(file.getName()));
                 Transfer next = hasUnreadFiles
                         ? new Transfer(replica, source, Offer.FIRST_READ_THROUGH, this)
-                        : new Transfer(replica, others.get(host.machine.random().nextInt(others.size())), Offer.SECOND_READ_THROUGH, this);
+                        : new Transfer(
+                                replica,
+                                others.get(host.machine.random().nextInt(others.size())),
+                                Offer.SECOND_READ_THROUGH,
+                                this);
                 transfer = next;
                 next.begin();
             }
         }
 
         private void refuse(long wholeBytes, long mergeableBytes) {
- refusedBytes = wholeBytes;
- refusedMergeableBytes = mergeableBytes;
+            refusedBytes = wholeBytes;
+            refusedMergeableBytes = mergeableBytes;
             refusedAt = host.pulse.now();
             waitForRoom("this disk would be short with one more store");
         }
@@ -388,13 +401,15 @@ final class SnapshotFetcher {
             heardAt = host.pulse.now();
             fetchedBytes += data.length;
             Manifest.File file = manifest.getFiles(request.getFile());
-            useDisk(() -> {
- write(file, request.getOffset(), data);
- return Set.of();
-}, () -> {
-                fetched.put(file, request.getOffset() + data.length);
-                fetchFile(request.getFile());
-            });
+            useDisk(
+                    () -> {
+                        write(file, request.getOffset(), data);
+                        return Set.of();
+                    },
+                    () -> {
+                        fetched.put(file, request.getOffset() + data.length);
+                        fetchFile(request.getFile());
+                    });
         }
 
         /** Syncs each chunk, so that the log's own sync never queues behind a whole file. */

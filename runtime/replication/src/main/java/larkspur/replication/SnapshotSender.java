@@ -1,6 +1,5 @@
 package larkspur.replication;
 
-import larkspur.storage.SealedName;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import larkspur.storage.Corruption;
 import larkspur.storage.Database;
 import larkspur.storage.DiskFull;
 import larkspur.storage.Rows;
+import larkspur.storage.SealedName;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 

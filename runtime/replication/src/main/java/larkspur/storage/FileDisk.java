@@ -115,7 +115,12 @@ public final class FileDisk implements Disk, AutoCloseable {
         Path first = locate(to + "/" + names.getFirst());
         for (String name : names) {
             Path link = first.resolveSibling(name);
-            grow(calls, "link", link, isFull, () -> Files.createLink(link, root.resolve(from).resolve(name)));
+            grow(
+                    calls,
+                    "link",
+                    link,
+                    isFull,
+                    () -> Files.createLink(link, root.resolve(from).resolve(name)));
         }
         syncName(calls, first);
     }

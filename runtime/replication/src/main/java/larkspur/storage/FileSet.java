@@ -1,16 +1,16 @@
 package larkspur.storage;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.Set;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
@@ -146,7 +146,9 @@ final class FileSet implements AutoCloseable {
 
     /** Puts one file in the place of some adjacent ones, and deletes those. Their cuts are dropped, but for the newest's. */
     void replace(List<SortedFile> inputs, SortedFile merged) {
-        change(() -> commitWith(merged, cutOf(inputs.getFirst()), replacing(inputs, merged), sealed, checkpoint()), () -> deleteFiles(inputs));
+        change(
+                () -> commitWith(merged, cutOf(inputs.getFirst()), replacing(inputs, merged), sealed, checkpoint()),
+                () -> deleteFiles(inputs));
     }
 
     /** Puts runs, and a file of the rows that they lack, in the place of the oldest files. */
@@ -162,7 +164,7 @@ final class FileSet implements AutoCloseable {
     /** The new runs must show the same rows through the files as the old ones. */
     void replaceSealed(SealedRuns next) {
         SealedRuns earlier = sealed;
- change(() -> commit(files, this::cutOf, next, checkpoint()), () -> deleteSealedFiles(earlier));
+        change(() -> commit(files, this::cutOf, next, checkpoint()), () -> deleteSealedFiles(earlier));
     }
 
     /** Commits a merge's change, and deletes the files that it has replaced. */
@@ -188,8 +190,6 @@ final class FileSet implements AutoCloseable {
         return List.copyOf(next);
     }
 
-    
-
     private void deleteFiles(List<SortedFile> replaced) {
         for (SortedFile file : replaced) {
             file.close();
@@ -199,14 +199,18 @@ final class FileSet implements AutoCloseable {
 
     private void deleteSealedFiles(SealedRuns earlier) {
         Set<SealedFile> kept = sealed.files().collect(Collectors.toSet());
-        List<SealedFile> replaced = earlier.files().filter(file -> !kept.contains(file)).toList();
+        List<SealedFile> replaced =
+                earlier.files().filter(file -> !kept.contains(file)).toList();
         replaced.forEach(SealedFile::retire);
         discard(replaced);
     }
 
     /** A replica that has stopped leading, or has pruned many files, would otherwise keep them open for good. */
     private void closeIdleFiles() {
-        List<SortedFile> idle = sealed.files().map(SealedFile::detachIfIdle).filter(Objects::nonNull).toList();
+        List<SortedFile> idle = sealed.files()
+                .map(SealedFile::detachIfIdle)
+                .filter(Objects::nonNull)
+                .toList();
         awaitEarlierReaders();
         idle.forEach(SortedFile::close);
     }
@@ -235,7 +239,9 @@ final class FileSet implements AutoCloseable {
         Manifest later = new Manifest(
                 nextNumber(),
                 checkpoint,
-                next.stream().map(file -> Manifest.Entry.of(file, cuts.apply(file))).toList(),
+                next.stream()
+                        .map(file -> Manifest.Entry.of(file, cuts.apply(file)))
+                        .toList(),
                 list);
         try {
             later.write(disk, folder);
@@ -288,7 +294,13 @@ final class FileSet implements AutoCloseable {
     }
 
     synchronized void export(String target) {
-        disk.linkAll(folder, target, Stream.concat(manifest.fileNames().stream(), sealed.names.stream().sorted()).toList());
+        disk.linkAll(
+                folder,
+                target,
+                Stream.concat(
+                                manifest.fileNames().stream(),
+                                sealed.names.stream().sorted())
+                        .toList());
         manifest.write(disk, target);
     }
 

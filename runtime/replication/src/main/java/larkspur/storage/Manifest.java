@@ -2,16 +2,16 @@ package larkspur.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.platform.Disk;
 
 /**
@@ -57,12 +57,17 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
             List<String> words = List.of(line.split(" ", -1));
             return new Entry(
                     words.getFirst(),
-                    words.size() > 1 ? OptionalLong.of(HexFormat.fromHexDigitsToLong(words.get(1))) : OptionalLong.empty(),
+                    words.size() > 1
+                            ? OptionalLong.of(HexFormat.fromHexDigitsToLong(words.get(1)))
+                            : OptionalLong.empty(),
                     words.size() > 2 ? Cut.valueOf(words.get(2)) : Cut.NONE);
         }
 
         private String line() {
-            return fingerprint.isEmpty() ? name : name + " " + HexFormat.of().toHexDigits(fingerprint.getAsLong()) + (cut == Cut.NONE ? "" : " " + cut);
+            return fingerprint.isEmpty()
+                    ? name
+                    : name + " " + HexFormat.of().toHexDigits(fingerprint.getAsLong())
+                            + (cut == Cut.NONE ? "" : " " + cut);
         }
     }
 
@@ -103,9 +108,16 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
         Versions.requireUpTo("manifest", fields.get(), VERSION);
         long number = fields.getLong();
         Position checkpoint = new Position(fields.getInt(), fields.getLong());
-        Map<Boolean, List<Entry>> byIsList = US_ASCII.decode(fields).toString().lines().map(Entry::parse)
+        Map<Boolean, List<Entry>> byIsList = US_ASCII.decode(fields)
+                .toString()
+                .lines()
+                .map(Entry::parse)
                 .collect(Collectors.partitioningBy(entry -> entry.name.endsWith(SealedRuns.LIST_SUFFIX)));
-        return new Manifest(number, checkpoint, byIsList.getOrDefault(false, List.of()), byIsList.getOrDefault(true, List.of()).stream().findFirst());
+        return new Manifest(
+                number,
+                checkpoint,
+                byIsList.getOrDefault(false, List.of()),
+                byIsList.getOrDefault(true, List.of()).stream().findFirst());
     }
 
     static String nameOf(long number, String suffix) {
@@ -127,19 +139,23 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
 
     /** Of the file with this name. */
     Cut cutOf(String name) {
-        return files.stream().filter(entry -> entry.name.equals(name)).map(Entry::cut).findFirst().orElse(Cut.NONE);
+        return files.stream()
+                .filter(entry -> entry.name.equals(name))
+                .map(Entry::cut)
+                .findFirst()
+                .orElse(Cut.NONE);
     }
 
     private byte version() {
-        return runs.isEmpty() && files.stream().allMatch(entry -> entry.cut == Cut.NONE) ? VERSION_WITHOUT_SEALING : VERSION;
+        return runs.isEmpty() && files.stream().allMatch(entry -> entry.cut == Cut.NONE)
+                ? VERSION_WITHOUT_SEALING
+                : VERSION;
     }
 
     /** It is durable on return. */
     void write(Disk disk, String folder) {
-        byte[] names = entries()
-                .map(Entry::line)
-                .collect(Collectors.joining("\n"))
-                .getBytes(US_ASCII);
+        byte[] names =
+                entries().map(Entry::line).collect(Collectors.joining("\n")).getBytes(US_ASCII);
         ByteBuffer fields = ByteBuffer.allocate(
                         1 + 2 * Long.BYTES + Integer.BYTES + names.length + Sealed.CHECKSUM_BYTES)
                 .put(version())
@@ -159,7 +175,9 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
     /** Deletes what a crash left behind: unfinished files, merged ones and earlier manifests. */
     void deleteOtherFiles(Disk disk, String folder, Set<String> sealed) {
         disk.list(folder).stream()
-                .filter(name -> !sealed.contains(name) && !name.equals(name()) && !fileNames().contains(name))
+                .filter(name -> !sealed.contains(name)
+                        && !name.equals(name())
+                        && !fileNames().contains(name))
                 .forEach(name -> disk.delete(folder + "/" + name));
     }
 }

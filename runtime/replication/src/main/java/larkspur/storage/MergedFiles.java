@@ -37,7 +37,13 @@ final class MergedFiles implements AutoCloseable {
         this(files, List.of(), NO_SKIPPING, from, to, blocks);
     }
 
-    MergedFiles(List<SortedFile> files, List<SealedRun> runs, SealedReads reads, Key from, @Nullable Key to, BlockPool blocks) {
+    MergedFiles(
+            List<SortedFile> files,
+            List<SealedRun> runs,
+            SealedReads reads,
+            Key from,
+            @Nullable Key to,
+            BlockPool blocks) {
         this.files = files;
         this.runs = runs;
         this.reads = reads;

@@ -60,7 +60,6 @@ final class Merger {
     /** So that a seal which seems to fit, and does not, can't keep the merges that make room from their turn. */
     private volatile boolean sealHasFailed;
 
-
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
@@ -200,13 +199,14 @@ final class Merger {
         List<SortedFile> newest = files.files().stream()
                 .takeWhile(file -> !claimed.contains(file) && files.cutOf(file) == Cut.NONE)
                 .toList();
-        return Job.merge(newest.subList(0, MergePolicy.dueBySize(newest, Math.min(MOST_RELIEF_BYTES, files.spareBytes()))));
+        return Job.merge(
+                newest.subList(0, MergePolicy.dueBySize(newest, Math.min(MOST_RELIEF_BYTES, files.spareBytes()))));
     }
 
     private synchronized Job claim(Supplier<Job> choice) {
- Job job = choice.get();
- claimed.addAll(job.inputs);
- return job;
+        Job job = choice.get();
+        claimed.addAll(job.inputs);
+        return job;
     }
 
     private synchronized void release(List<SortedFile> inputs) {
@@ -276,9 +276,11 @@ final class Merger {
 
         private boolean tryToDo(Job job) {
             List<SortedFile> inputs = job.inputs;
-            // Only a merge that has nothing below it may drop deletes. Sealed files count as nothing once they are pruned.
+            // Only a merge that has nothing below it may drop deletes. Sealed files count as nothing once they are
+            // pruned.
             boolean oldest = inputs.getLast().equals(files.files().getLast())
-                    && files.sealed().all.stream().allMatch(run -> sealing.tables().containsKey(run.table));
+                    && files.sealed().all.stream()
+                            .allMatch(run -> sealing.tables().containsKey(run.table));
             boolean whole = job.cut == Cut.NONE && inputs.equals(files.files());
             pace = new Pace(PARTS_OF_A_CORE);
             try {

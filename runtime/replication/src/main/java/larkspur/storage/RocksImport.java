@@ -2,12 +2,12 @@ package larkspur.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Optional;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
 import org.rocksdb.NativeLibraryLoader;

@@ -121,8 +121,8 @@ final class RunCursor implements RowCursor {
         Span span = reads.span();
         return span.holds(latest)
                 || (latest > span.lastMillis()
-                        && span.holds(rules.examine(row().keyInTable(), row().value())
-                                .earliestMillis()));
+                        && span.holds(
+                                rules.examine(row().keyInTable(), row().value()).earliestMillis()));
     }
 
     private SealedFile file() {

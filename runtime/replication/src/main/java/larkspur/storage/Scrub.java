@@ -1,8 +1,8 @@
 package larkspur.storage;
 
-import java.util.Set;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
 
 /** A slow walk through one database's files. Followers read no rows, so without it damage would gather unseen on every copy. */
 final class Scrub {
@@ -54,7 +54,8 @@ final class Scrub {
         try {
             Set<String> all = files.sealed().names;
             if (offset == 0 || !all.contains(name)) {
-                Optional<String> next = all.stream().filter(other -> other.compareTo(name) > 0).min(Comparator.naturalOrder());
+                Optional<String> next =
+                        all.stream().filter(other -> other.compareTo(name) > 0).min(Comparator.naturalOrder());
                 if (next.isEmpty()) {
                     return false;
                 }

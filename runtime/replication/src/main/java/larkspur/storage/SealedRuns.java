@@ -81,9 +81,12 @@ final class SealedRuns {
 
     private void requireFiles(Disk disk, String folder) {
         Set<String> present = new HashSet<>(disk.list(folder));
-        files().map(SealedFile::name).filter(name -> !present.contains(name)).findFirst().ifPresent(name -> {
-            throw new Corruption("The sealed file " + folder + "/" + name + " is missing");
-        });
+        files().map(SealedFile::name)
+                .filter(name -> !present.contains(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new Corruption("The sealed file " + folder + "/" + name + " is missing");
+                });
     }
 
     /** It is durable on return. */

@@ -1,7 +1,7 @@
 package larkspur.storage;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import larkspur.platform.Disk;
 
@@ -93,7 +93,8 @@ public final class SortedEngine implements Database.Engine {
     private void verify(String folder, boolean sealedToo, Runnable onDamage) {
         try {
             Optional<Manifest> manifest = Manifest.read(disk, folder);
-            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, folder, found)).orElse(SealedRuns.NONE);
+            SealedRuns runs =
+                    manifest.map(found -> SealedRuns.read(disk, folder, found)).orElse(SealedRuns.NONE);
             if (sealedToo) {
                 runs.files().forEach(file -> SealedName.verify(disk, folder, file.name()));
             }

@@ -1,10 +1,10 @@
 package larkspur.storage;
 
-import java.util.stream.Collectors;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import org.slf4j.Logger;
@@ -215,7 +215,10 @@ public final class StoreFolder {
                 .filter(SealedName::is)
                 .map(name -> path(ROWS) + "/" + name)
                 .collect(Collectors.toSet());
-        return filesOfRows().filter(path -> !taken.contains(path)).mapToLong(this::sizeOf).sum();
+        return filesOfRows()
+                .filter(path -> !taken.contains(path))
+                .mapToLong(this::sizeOf)
+                .sum();
     }
 
     private long sizeOf(String path) {
@@ -231,7 +234,8 @@ public final class StoreFolder {
      * @return the names that need not be fetched
      */
     public Set<String> reuse(Map<String, Long> wanted) {
-        List<String> names = disk.list(path(ROWS)).stream().filter(wanted::containsKey).toList();
+        List<String> names =
+                disk.list(path(ROWS)).stream().filter(wanted::containsKey).toList();
         disk.linkAll(path(ROWS), incoming(), names);
         boolean suspect = isMarkedDamaged();
         Set<String> sound = new HashSet<>();

@@ -59,7 +59,8 @@ final class Diary {
     }
 
     private static ByteString number(int number) {
-        return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(number).flip());
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(Integer.BYTES).putInt(number).flip());
     }
 
     private static final class Entries implements SealedTable.Listed {
@@ -70,7 +71,8 @@ final class Diary {
 
         @Override
         public Facts examine(ByteString key, ByteString row) {
-            return new Facts(row.byteAt(0) != OPEN, row.byteAt(0) == ERASED, millisOf(key) - millisIn(row), millisOf(key));
+            return new Facts(
+                    row.byteAt(0) != OPEN, row.byteAt(0) == ERASED, millisOf(key) - millisIn(row), millisOf(key));
         }
 
         @Override

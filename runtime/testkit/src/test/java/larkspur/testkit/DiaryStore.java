@@ -109,7 +109,9 @@ final class DiaryStore implements AutoCloseable {
     void writeAtRandom(Random random) {
         int writer = random.nextInt(WRITERS);
         ByteString old = expected.ceilingKey(
-                random.nextBoolean() ? Diary.entry(writer, random.nextInt(minute)) : ticket(writer, random.nextInt(minute)));
+                random.nextBoolean()
+                        ? Diary.entry(writer, random.nextInt(minute))
+                        : ticket(writer, random.nextInt(minute)));
         int choice = random.nextInt(200);
         if (choice < 150 || old == null) {
             minute++;
@@ -146,7 +148,8 @@ final class DiaryStore implements AutoCloseable {
         int when = random.nextInt(100, minute + 2);
         ByteString entry = Diary.entry(writer, when);
         assertThat(draft.get(entry)).isEqualTo(expected.get(entry));
-        checkScan(random.nextBoolean() ? entry : Diary.writer(writer), Diary.afterWriter(writer), random.nextInt(1, 30));
+        checkScan(
+                random.nextBoolean() ? entry : Diary.writer(writer), Diary.afterWriter(writer), random.nextInt(1, 30));
         Span instant = new Span(when * Diary.MINUTE, when * Diary.MINUTE);
         assertThat(draft.readingWithin(instant, () -> draft.get(ticket(writer, when))))
                 .isEqualTo(expected.get(ticket(writer, when)));

@@ -85,7 +85,9 @@ class SealedFilesTest {
             store.cut(Cut.SEAL);
         }
 
-        assertThat(sealedNames(disk)).containsExactly("sealed-cfe3350742ec78088b23bf16e96a3103.sst", "sealed-e485747ef52fcda1e33faa94d798eb20.sst");
+        assertThat(sealedNames(disk))
+                .containsExactly(
+                        "sealed-cfe3350742ec78088b23bf16e96a3103.sst", "sealed-e485747ef52fcda1e33faa94d798eb20.sst");
     }
 
     @Test
@@ -107,7 +109,9 @@ class SealedFilesTest {
 
             assertThat(store.rows.database().hasMergedAll()).isTrue();
             assertThat(secrets).noneMatch(this::isOnDisk);
-            assertThat(before).filteredOn(name -> !sealedNames(disk).contains(name)).hasSize(2);
+            assertThat(before)
+                    .filteredOn(name -> !sealedNames(disk).contains(name))
+                    .hasSize(2);
             store.checkAllRows();
         }
     }
@@ -140,7 +144,8 @@ class SealedFilesTest {
 
         try (DiaryStore store = new DiaryStore(disk)) {
             long later = (first.minute + 9) * Diary.MINUTE;
-            assertThat(store.draft.readingWithin(new Span(later, later), () -> store.draft.get(DiaryStore.ticket(3, 9))))
+            assertThat(store.draft.readingWithin(
+                            new Span(later, later), () -> store.draft.get(DiaryStore.ticket(3, 9))))
                     .isNull();
             assertThat(store.scan(Diary.writer(4), Diary.afterWriter(4), 5)).hasSize(5);
             assertThatThrownBy(() -> store.scan(Diary.writer(4), Diary.afterWriter(4), 6))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.time.Duration;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -141,7 +140,8 @@ class SealedReplicasTest {
         long before = cluster.disk(0).readBytes() + cluster.disk(1).readBytes();
         start.run();
         simulation.runUntil(
-                () -> cluster.stores(node).status().getFirst().ready() && sealedOn(node).equals(sealedOn(0)),
+                () -> cluster.stores(node).status().getFirst().ready()
+                        && sealedOn(node).equals(sealedOn(0)),
                 Office.PATIENCE);
         return cluster.disk(0).readBytes() + cluster.disk(1).readBytes() - before;
     }

@@ -1,18 +1,18 @@
 package larkspur.simulation;
 
-import java.util.SplittableRandom;
-import larkspur.node.SealedTables;
-import larkspur.storage.Sealing;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupSettings;
+import larkspur.node.SealedTables;
 import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
 import larkspur.replication.Machine;
 import larkspur.storage.Database;
 import larkspur.storage.Merges;
+import larkspur.storage.Sealing;
 import larkspur.storage.SortedEngine;
 
 /** What the nodes of a seed are given for its {@link Extra}s. */
@@ -26,7 +26,7 @@ record Outfit(long seed) implements Plant {
         return machine.with(new SortedEngine(
                 machine.disk(),
                 new Merges(thread, thread, bytes -> machine.disk().spareBytes("stores") < bytes),
- sealing()));
+                sealing()));
     }
 
     @Override
@@ -39,13 +39,18 @@ record Outfit(long seed) implements Plant {
     private Sealing sealing() {
         Dice dice = new Dice(new SplittableRandom(seed));
         return Extra.SEALED_FILES.isIn(seed)
-                ? new Sealing(SealedTables.all(), dice.oneOf(1, 500, 2000), dice.oneOf(2, 3, 6), dice.oneOf(200, 1000, 20_000))
+                ? new Sealing(
+                        SealedTables.all(),
+                        dice.oneOf(1, 500, 2000),
+                        dice.oneOf(2, 3, 6),
+                        dice.oneOf(200, 1000, 20_000))
                 : Sealing.NONE;
     }
 
     /** A node halts when it comes upon a flipped bit in such a file, and no fault's end would start it again. */
     private boolean hasSortedFiles() {
-        return (Extra.SEALED_FILES.isIn(seed) || (Extra.FAILING_DISKS.isIn(seed) && seed % 2 == 1)) && !Plan.of(seed).faults().contains(Fault.DAMAGED_DISK);
+        return (Extra.SEALED_FILES.isIn(seed) || (Extra.FAILING_DISKS.isIn(seed) && seed % 2 == 1))
+                && !Plan.of(seed).faults().contains(Fault.DAMAGED_DISK);
     }
 
     @Override

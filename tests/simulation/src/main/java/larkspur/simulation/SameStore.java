@@ -1,9 +1,9 @@
 package larkspur.simulation;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import larkspur.replication.Store;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;

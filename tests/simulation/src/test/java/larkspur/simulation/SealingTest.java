@@ -35,7 +35,8 @@ class SealingTest {
     @Test
     void aSealedKeyReturnsItsOrderWhateverItsDate() {
         Shop.run(PLAN, SEALING, shop -> {
-            Exchange first = shop.ask(shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast()));
+            Exchange first = shop.ask(
+                    shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast()));
             long now = first.getAnsweredMicros() / 1000;
             List<Exchange> placed = Stream.concat(
                             Stream.of(first),
@@ -49,14 +50,16 @@ class SealingTest {
                     .hasSize(3)
                     .allSatisfy(names -> assertThat(names).hasSize(2 * placed.size()));
             assertThat(placed)
-                    .allSatisfy(order -> assertThat(
-                                    shop.decide(ArchiveTest.again(order)).getOrders(0).getId())
+                    .allSatisfy(order -> assertThat(shop.decide(ArchiveTest.again(order))
+                                    .getOrders(0)
+                                    .getId())
                             .isEqualTo(order.getOrders(0).getId()));
         });
     }
 
     private static Exchange.Builder dated(Shop shop, long millis) {
-        Exchange.Builder order = shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast());
+        Exchange.Builder order =
+                shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast());
         order.getPlaceBuilder().setKey(new UUID(millis << 16 | 0x7000, Long.MIN_VALUE).toString());
         return order;
     }

@@ -1,6 +1,5 @@
 package larkspur.engine.transactions;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Call;
