@@ -56,11 +56,12 @@ final class SealedRuns {
         }
         Manifest.Entry entry = manifest.runs().get();
         String path = folder + "/" + entry.name();
-        ByteBuffer list;
+        byte[] stored;
         try (Disk.File file = disk.open(path)) {
-            list = Sealed.read(file, 0, Math.toIntExact(file.size()), path);
+            stored = file.read(0, Math.toIntExact(file.size()));
         }
-        if (!entry.fingerprint().equals(fingerprintOf(list.array()))) {
+        ByteBuffer list = Sealed.check(stored, stored.length, path);
+        if (!entry.fingerprint().equals(fingerprintOf(stored))) {
             throw new Corruption(path + " is not the file that the manifest names");
         }
         Versions.require("list of sealed files", list.get(), VERSION);
@@ -92,9 +93,8 @@ final class SealedRuns {
     /** It is durable on return. */
     Manifest.Entry write(Disk disk, String folder, String name) {
         byte[] list = encode();
-        byte[] stored = Sealed.seal(
-                        ByteBuffer.allocate(list.length + Sealed.CHECKSUM_BYTES).put(list), 0)
-                .array();
+        byte[] stored = new byte[list.length + Sealed.CHECKSUM_BYTES];
+        Sealed.seal(ByteBuffer.wrap(stored).put(list), 0);
         try (Disk.File file = disk.open(folder + "/" + name)) {
             file.write(0, ByteBuffer.wrap(stored));
             file.sync();
