@@ -10,7 +10,7 @@ sealed interface RowCursor permits FileCursor, RunCursor {
     /** The current row, after a move that returned true. */
     EffectReader row();
 
-    /** @param prefixHash the filters' hash of the prefix that all wanted rows have, if they share one */
+    /** Takes the filters' hash of the prefix that all wanted rows have, if they share one. */
     boolean seek(Key from, long head, OptionalLong prefixHash);
 
     boolean next();
