@@ -49,7 +49,7 @@ public final class ClientKeys {
         return new Key(UnsafeByteOperations.unsafeWrap(row), token);
     }
 
-    /** @param text the key as its client sent it */
+    /** Also takes the key's text, as its client sent it. */
     public static @Nullable KeyRow find(Transaction tx, Key key, String text) {
         return DatedKeys.lookUp(tx, text, () -> Optional.ofNullable(find(tx, key.row())))
                 .orElse(null);

@@ -78,9 +78,8 @@ final class RunCursor implements RowCursor {
             while (more && !isInSpan()) {
                 long prefix = MinuteIndex.prefixOf(row());
                 int place = MinuteIndex.placeOf(prefixes, prefix);
-                more = place < prefixes.length && prefixes[place] == prefix
-                        ? current().next()
-                        : seekPrefix(prefixes, row().toKey());
+                boolean isWanted = place < prefixes.length && prefixes[place] == prefix;
+                more = isWanted ? current().next() : seekPrefix(prefixes, row().toKey());
             }
             return more;
         } catch (NotCached _) {
