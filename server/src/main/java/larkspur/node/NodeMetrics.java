@@ -31,6 +31,7 @@ import larkspur.intake.v1.Causes;
 import larkspur.intake.v1.FeedBacklog;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.storage.IndexCache;
 import larkspur.transport.NettyLoop;
 
 /** The node's gauges. A shard's backlog is shown by the node that leads it, so sums over nodes are true. */
@@ -85,6 +86,11 @@ final class NodeMetrics {
                 (double) it.status().failedWrites());
         registry.more().counter("larkspur.archive.failures", Tags.of("of", "read"), archive, it ->
                 (double) it.status().failedReads());
+    }
+
+    static void show(IndexCache indexes, MeterRegistry registry) {
+        registry.gauge("larkspur.index.cache.bytes", indexes, cache -> (double) cache.heldBytes());
+        registry.more().counter("larkspur.index.cache.misses", Tags.empty(), indexes, cache -> (double) cache.misses());
     }
 
     private void sample() {

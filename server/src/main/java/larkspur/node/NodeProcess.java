@@ -36,6 +36,7 @@ import larkspur.platform.MemoryBudget;
 import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
+import larkspur.storage.IndexCache;
 import larkspur.transport.Halt;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
@@ -189,6 +190,7 @@ final class NodeProcess {
             PeerNetwork network) {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+        IndexCache indexes = new IndexCache(NodeMemory.ofThisProcess().indexBytes());
         DiskStores folder = new DiskStores(
                 loop,
                 loop.ticker(),
@@ -196,9 +198,7 @@ final class NodeProcess {
                 settings.id(),
                 settings.dataDir(),
                 random,
-                room.limits(),
-                SealedTables.sealing(),
-                room::isShortWith);
+                room.limits(), SealedTables.sealing(), indexes, room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
@@ -241,6 +241,7 @@ final class NodeProcess {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);
+        NodeMetrics.show(indexes, registry);
         security.report(registry, node.health());
         node.health().add(new ProcessChecks(room));
         HttpApi api =

@@ -16,6 +16,7 @@ import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.storage.FileDisk;
 import larkspur.storage.HungDiskGuard;
+import larkspur.storage.IndexCache;
 import larkspur.storage.Merges;
 import larkspur.storage.Sealing;
 import larkspur.storage.SortedEngine;
@@ -49,7 +50,7 @@ public final class DiskStores implements AutoCloseable {
 
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
-        this(loop, ticker, network, node, folder, random, limits, Sealing.NONE, _ -> false);
+        this(loop, ticker, network, node, folder, random, limits, Sealing.NONE, new IndexCache(IndexCache.USUAL_BYTES), _ -> false);
     }
 
     /** @param shortWith whether orders would be refused for want of room, with so many more bytes on the disk. Any thread may ask */
@@ -60,13 +61,11 @@ public final class DiskStores implements AutoCloseable {
             int node,
             Path folder,
             RandomGenerator random,
-            Limits limits,
-            Sealing sealing,
-            LongPredicate shortWith) {
+            Limits limits, Sealing sealing, IndexCache indexes, LongPredicate shortWith) {
         disk = new FileDisk(folder);
         logFolder = new FileDisk(folder.resolve("log"));
         merges = new Merges(usualMerges, reliefMerges, shortWith);
-        SortedEngine engine = new SortedEngine(disk, merges, sealing);
+        SortedEngine engine = new SortedEngine(disk, merges, sealing, indexes);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
         var _ = guardThread.scheduleWithFixedDelay(
                 new HungDiskGuard(disk, loop::execute, stores::leaderWaitsForRows)::look,

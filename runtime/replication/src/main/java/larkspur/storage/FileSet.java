@@ -18,6 +18,7 @@ import larkspur.platform.StorageFailure;
 /** A database's open files, and the manifest that names them. Readers never wait for the disk while it changes. */
 final class FileSet implements AutoCloseable {
     private final Disk disk;
+    private final IndexCache cache;
     private final String folder;
     /** Whoever reads files holds its read lock, so that none is closed meanwhile. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
@@ -29,15 +30,16 @@ final class FileSet implements AutoCloseable {
     private long lastNumber;
     private volatile boolean inDoubt;
 
-    FileSet(Disk disk, String folder, Manifest manifest) {
+    FileSet(Disk disk, IndexCache cache, String folder, Manifest manifest) {
+        this.cache = cache;
         this.disk = disk;
         this.folder = folder;
         this.manifest = manifest;
         this.lastNumber = manifest.number();
-        this.sealed = SealedRuns.read(disk, folder, manifest);
+        this.sealed = SealedRuns.read(disk, cache, folder, manifest);
         List<SortedFile> opened = new ArrayList<>();
         try {
-            manifest.files().forEach(entry -> opened.add(entry.open(disk, folder)));
+            manifest.files().forEach(entry -> opened.add(entry.open(disk, cache, folder)));
         } catch (StorageFailure failure) {
             opened.forEach(SortedFile::close);
             throw failure;
@@ -107,7 +109,7 @@ final class FileSet implements AutoCloseable {
         try (SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + name), packing)) {
             rows.accept(writer);
             writer.finish(oldest);
-            return new SortedFile(disk, folder, name);
+            return open(name);
         } catch (StorageFailure | RuntimeException failure) {
             disk.delete(folder + "/" + name);
             throw failure;
@@ -130,7 +132,7 @@ final class FileSet implements AutoCloseable {
             disk.delete(folder + "/" + summary.name());
             disk.rename(path, folder + "/" + summary.name());
         }
-        return new SealedFile(disk, folder, summary);
+        return new SealedFile(disk, cache, folder, summary);
     }
 
     /** Deletes those of the files whose names the set does not have. */
@@ -278,11 +280,16 @@ final class FileSet implements AutoCloseable {
         if (!Manifest.read(disk, folder).equals(Optional.of(manifest))) {
             throw new Corruption("The manifest in " + folder + " is missing, or is not the one that was written");
         }
-        var _ = SealedRuns.read(disk, folder, manifest);
+        var _ = SealedRuns.read(disk, cache, folder, manifest);
     }
 
     long spareBytes() {
         return disk.spareBytes(folder);
+    }
+
+    /** Opens a file that is not part of the set. */
+    SortedFile open(String name) {
+        return new SortedFile(disk, cache, folder, name);
     }
 
     Disk disk() {

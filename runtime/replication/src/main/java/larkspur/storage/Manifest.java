@@ -44,8 +44,8 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
         }
 
         /** Throws {@link Corruption} if the name now belongs to another file. */
-        SortedFile open(Disk disk, String folder) {
-            SortedFile file = new SortedFile(disk, folder, name);
+        SortedFile open(Disk disk, IndexCache cache, String folder) {
+            SortedFile file = new SortedFile(disk, cache, folder, name);
             if (fingerprint.orElse(file.fingerprint) != file.fingerprint) {
                 file.close();
                 throw new Corruption(folder + "/" + name + " is not the file that the manifest names");

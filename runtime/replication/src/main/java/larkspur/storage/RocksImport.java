@@ -56,7 +56,7 @@ final class RocksImport {
             }
             rows.status();
             writer.finish(true);
-            try (SortedFile copy = new SortedFile(disk, folder, NAME)) {
+            try (SortedFile copy = new SortedFile(disk, new IndexCache(0), folder, NAME)) {
                 return new Manifest(0, checkpoint, List.of(Manifest.Entry.of(copy, Cut.NONE)), Optional.empty());
             }
         } catch (RocksDBException e) {

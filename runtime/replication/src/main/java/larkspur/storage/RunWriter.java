@@ -108,7 +108,7 @@ final class RunWriter implements AutoCloseable {
             SealedName content = new SealedName();
             content.read(set.disk(), path, Long.MAX_VALUE);
             SealedFile.Summary summary;
-            try (SortedFile file = new SortedFile(set.disk(), set.folder(), name)) {
+            try (SortedFile file = set.open(name)) {
                 summary = new SealedFile.Summary(
                         content.finish(), file.fingerprint, file.sizeBytes, rows, firstKey, lastKey, times);
             }

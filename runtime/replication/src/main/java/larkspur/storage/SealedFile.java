@@ -52,6 +52,7 @@ final class SealedFile {
 
     final Summary summary;
     private final Disk disk;
+    private final IndexCache cache;
     private final String folder;
     private volatile @Nullable SortedFile opened;
     /** What an opening in the background met. The read that asked for it throws this, and the next tries again. */
@@ -60,8 +61,9 @@ final class SealedFile {
     private volatile boolean used;
     private boolean retired;
 
-    SealedFile(Disk disk, String folder, Summary summary) {
+    SealedFile(Disk disk, IndexCache cache, String folder, Summary summary) {
         this.disk = disk;
+        this.cache = cache;
         this.folder = folder;
         this.summary = summary;
     }
@@ -104,7 +106,7 @@ final class SealedFile {
     private synchronized SortedFile openNow() {
         SortedFile file = opened;
         if (file == null) {
-            file = new SortedFile(disk, folder, summary.name, 0);
+            file = new SortedFile(disk, cache, folder, summary.name, 0);
             if (file.fingerprint != summary.fingerprint) {
                 file.close();
                 throw new Corruption(folder + "/" + summary.name + " is not the file that was sealed under that name");

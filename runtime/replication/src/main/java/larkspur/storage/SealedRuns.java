@@ -50,7 +50,7 @@ final class SealedRuns {
     }
 
     /** Throws {@link Corruption} if the list is damaged, or a file that it names is missing. It opens none of those. */
-    static SealedRuns read(Disk disk, String folder, Manifest manifest) {
+    static SealedRuns read(Disk disk, IndexCache cache, String folder, Manifest manifest) {
         if (manifest.runs().isEmpty()) {
             return NONE;
         }
@@ -71,7 +71,7 @@ final class SealedRuns {
             boolean isFinal = list.get() != 0;
             List<SealedFile> files = new ArrayList<>();
             for (int filesLeft = list.getInt(); filesLeft > 0; filesLeft--) {
-                files.add(new SealedFile(disk, folder, SealedFile.Summary.read(list)));
+                files.add(new SealedFile(disk, cache, folder, SealedFile.Summary.read(list)));
             }
             runs.add(new SealedRun(files, listed, isFinal));
         }

@@ -5,11 +5,12 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import larkspur.platform.Disk;
 
-/** A node's databases of sorted files, which share the threads for merges. */
+/** A node's databases of sorted files, which share the threads for merges and the memory for indexes. */
 public final class SortedEngine implements Database.Engine {
     private final Disk disk;
     private final Merges merges;
     private final Sealing sealing;
+    private final IndexCache cache;
 
     /** With one thread for all merges, which must run its tasks one after another. */
     public SortedEngine(Disk disk, Executor merges) {
@@ -21,6 +22,11 @@ public final class SortedEngine implements Database.Engine {
     }
 
     public SortedEngine(Disk disk, Merges merges, Sealing sealing) {
+        this(disk, merges, sealing, new IndexCache(IndexCache.USUAL_BYTES));
+    }
+
+    public SortedEngine(Disk disk, Merges merges, Sealing sealing, IndexCache cache) {
+        this.cache = cache;
         this.sealing = sealing;
         this.disk = disk;
         this.merges = merges;
@@ -30,7 +36,7 @@ public final class SortedEngine implements Database.Engine {
     public Database open(String folder, Runnable onDamage) {
         try {
             Manifest manifest = Manifest.read(disk, folder).orElseGet(() -> create(folder));
-            FileSet files = new FileSet(disk, folder, manifest);
+            FileSet files = new FileSet(disk, cache, folder, manifest);
             manifest.deleteOtherFiles(disk, folder, files.sealed().names);
             files.recordFingerprints();
             return new SortedDatabase(files, merges, sealing, onDamage);
@@ -93,13 +99,12 @@ public final class SortedEngine implements Database.Engine {
     private void verify(String folder, boolean sealedToo, Runnable onDamage) {
         try {
             Optional<Manifest> manifest = Manifest.read(disk, folder);
-            SealedRuns runs =
-                    manifest.map(found -> SealedRuns.read(disk, folder, found)).orElse(SealedRuns.NONE);
+            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, cache, folder, found)).orElse(SealedRuns.NONE);
             if (sealedToo) {
                 runs.files().forEach(file -> SealedName.verify(disk, folder, file.name()));
             }
             for (Manifest.Entry entry : manifest.map(Manifest::files).orElse(List.of())) {
-                try (SortedFile file = entry.open(disk, folder)) {
+                try (SortedFile file = entry.open(disk, cache, folder)) {
                     file.verify(0, file.sizeBytes);
                 }
             }

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PagedIndexTest {
     private static final int KEYS = 100_000;
 
-    private final Block block = new BlockPool().take();
+    private IndexCache cache = new IndexCache(IndexCache.USUAL_BYTES);
     private FileDisk disk;
 
     @BeforeEach
@@ -39,7 +43,7 @@ class PagedIndexTest {
 
     @Test
     void aPagedFileFindsEveryKeyThatItHasAndNoOther() {
-        try (SortedFile file = new SortedFile(disk, "rows", "file", 0)) {
+        try (SortedFile file = new SortedFile(disk, cache, "rows", "file", 0)) {
             assertThat(foundIn(file))
                     .isEqualTo(IntStream.range(0, KEYS)
                             .map(half -> 2 * half)
@@ -51,8 +55,8 @@ class PagedIndexTest {
     /** Zeros in a filter would say that its keys are absent. */
     @Test
     void damageAfterTheStartHidesNoKeyAndReachesOnlyAnIndexThatIsLeftOnDisk() {
-        try (SortedFile paged = new SortedFile(disk, "rows", "file", 0);
-                SortedFile inMemory = new SortedFile(disk, "rows", "file", Long.MAX_VALUE);
+        try (SortedFile paged = new SortedFile(disk, cache, "rows", "file", 0);
+                SortedFile inMemory = new SortedFile(disk, cache, "rows", "file", Long.MAX_VALUE);
                 Disk.File raw = disk.open("rows/file")) {
             raw.write(paged.sections[0].place.indexAt(), ByteBuffer.allocate(64));
 
@@ -61,7 +65,39 @@ class PagedIndexTest {
         }
     }
 
+    /** Pages are replaced all the time, also while another thread is reading them. */
+    @Test
+    void threadsThatShareATinyCacheFindEveryKeyAndKeepWithinItsBudget() {
+        cache = new IndexCache(2 * IndexCache.PAGE_BYTES);
+        try (SortedFile file = new SortedFile(disk, cache, "rows", "file");
+                ExecutorService threads = Executors.newFixedThreadPool(3)) {
+            List<Future<List<Integer>>> readers =
+                    Stream.generate(() -> threads.submit(() -> foundIn(file))).limit(3).toList();
+
+            assertThat(readers).allSatisfy(found -> assertThat(found.get()).hasSize(KEYS));
+            assertThat(cache.heldBytes()).isBetween(1L, 2L * IndexCache.PAGE_BYTES);
+        }
+    }
+
+    @Test
+    void aPageIsReadOnceAndAClosedFilesMemoryServesTheNext() {
+        long pages;
+        try (SortedFile file = new SortedFile(disk, cache, "rows", "file", 0)) {
+            assertThat(foundIn(file)).hasSize(KEYS);
+            pages = cache.misses();
+            assertThat(foundIn(file)).hasSize(KEYS);
+            assertThat(cache.misses()).isEqualTo(pages);
+        }
+        new SortedFile(disk, cache, "rows", "file").close();
+
+        try (SortedFile file = new SortedFile(disk, cache, "rows", "file", 0)) {
+            assertThat(foundIn(file)).hasSize(KEYS);
+            assertThat(cache.heldBytes()).isEqualTo(pages * IndexCache.PAGE_BYTES);
+        }
+    }
+
     private List<Integer> foundIn(SortedFile file) {
+        Block block = new BlockPool().take();
         return IntStream.range(0, 2 * KEYS)
                 .filter(number -> {
                     Key key = key(nameOf(number));

@@ -113,7 +113,7 @@ class RowsTest {
 
         long stored = 0;
         for (String name : Manifest.read(disk, ROWS).orElseThrow().fileNames()) {
-            try (SortedFile file = new SortedFile(disk, ROWS, name)) {
+            try (SortedFile file = new SortedFile(disk, new IndexCache(0), ROWS, name)) {
                 stored += file.rows;
             }
         }

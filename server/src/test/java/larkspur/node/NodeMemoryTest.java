@@ -1,0 +1,22 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeMemoryTest {
+    @ParameterizedTest
+    @CsvSource({"1280, 512, 32", "2048, 820, 147", "4096, 1536, 480", "65536, 1536, 2048"})
+    void indexesGetAQuarterOfWhatTheJvmLeaves(long totalMib, long heapMib, long indexMib) {
+        assertThat(new NodeMemory(totalMib << 20, heapMib << 20).indexBytes()).isEqualTo(indexMib << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, 410, 1114", "4096, 3584, 4288"})
+    void aNodeThatCannotFitSaysWhatItNeeds(long totalMib, long heapMib, long neededMib) {
+        assertThatThrownBy(() -> new NodeMemory(totalMib << 20, heapMib << 20).indexBytes())
+                .hasMessageContainingAll("has " + totalMib + " MiB", "needs " + neededMib);
+    }
+}
