@@ -2,6 +2,7 @@ package larkspur.verify;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import larkspur.verify.checks.Budgets;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
+import larkspur.verify.gather.Horizon;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,14 +29,16 @@ import tools.jackson.databind.json.JsonMapper;
  * @param clockError what is allowed between two times, beyond the measured offsets of their clocks
  * @param allowStuck whether an order may still be stuck at the end
  * @param retryBudget the cluster's in all the histories, or null to go by what the loads recorded
+ * @param acceptedFrom earlier orders are left out, or null for none
  */
 public record Verifier(
         Duration patience,
         Duration clockError,
         boolean allowStuck,
-        @Nullable Duration retryBudget) {
+        @Nullable Duration retryBudget,
+        @Nullable Instant acceptedFrom) {
     /** The wait outlasts the longest back-off, and the clock error covers drift between two measurements. */
-    public static final Verifier DEFAULT = new Verifier(Duration.ofMinutes(2), Duration.ofMillis(1), false, null);
+    public static final Verifier DEFAULT = new Verifier(Duration.ofMinutes(2), Duration.ofMillis(1), false, null, null);
 
     /**
      * Audits the cluster and judges all the histories of the target.
@@ -54,7 +58,7 @@ public record Verifier(
             throw new IOException("No history in " + target.historyDir() + ". Record one with `larkspur load`");
         }
         requireCover(histories, part);
-        try (Gatherer gatherer = new Gatherer(target, part, histories)) {
+        try (Gatherer gatherer = new Gatherer(target, part, histories, new Horizon(acceptedFrom))) {
             Terms terms = terms(gatherer, histories);
             Tally tally = gatherer.judge(terms, patience, progress);
             return new PartReport(
@@ -72,7 +76,7 @@ public record Verifier(
     }
 
     boolean judgesLike(Verifier other) {
-        return equals(new Verifier(patience, other.clockError, other.allowStuck, other.retryBudget));
+        return equals(new Verifier(patience, other.clockError, other.allowStuck, other.retryBudget, other.acceptedFrom));
     }
 
     /** Otherwise the rest of a sale's orders would pass as placed by hand, with no request to compare them to. */

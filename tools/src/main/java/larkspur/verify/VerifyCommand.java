@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -61,6 +62,12 @@ public final class VerifyCommand implements Callable<Integer> {
     private @Nullable Duration retryBudget;
 
     @Option(
+            names = "--accepted-from",
+            paramLabel = "TIME",
+            description = "Leave out the orders from before this time, such as 2027-01-08T15:04:05Z, which no load has placed.")
+    private @Nullable Instant acceptedFrom;
+
+    @Option(
             names = "--part",
             paramLabel = "K/N",
             converter = Part.Converter.class,
@@ -108,7 +115,7 @@ public final class VerifyCommand implements Callable<Integer> {
             Files.write(save, new byte[0]);
         }
         long beganNanos = System.nanoTime();
-        PartReport report = new Verifier(wait, clockError, allowStuck, retryBudget).examine(target, part, phase -> {
+        PartReport report = new Verifier(wait, clockError, allowStuck, retryBudget, acceptedFrom).examine(target, part, phase -> {
             if (!json) {
                 err.printf(
                         "%4d s  %s...%n",

@@ -64,6 +64,7 @@ public final class Gatherer implements AutoCloseable {
     private final Target target;
     private final Part part;
     private final List<History> histories;
+    private final Horizon horizon;
     private final Ledger payment;
     private final Ledger warehouse;
     private final RunClock clock = new RunClock();
@@ -74,7 +75,8 @@ public final class Gatherer implements AutoCloseable {
     private final AtomicLong untraced = new AtomicLong();
 
     /** Scratch files go beside the histories: they are of a like size, and hold payment tokens too. */
-    public Gatherer(Target target, Part part, List<History> histories) throws IOException {
+    public Gatherer(Target target, Part part, List<History> histories, Horizon horizon) throws IOException {
+        this.horizon = horizon;
         this.target = target;
         this.part = part;
         this.histories = histories;
@@ -283,7 +285,7 @@ public final class Gatherer implements AutoCloseable {
         List<Storefront> storefronts = new ArrayList<>();
         try {
             while (storefronts.size() < workers) {
-                storefronts.add(new Storefront(target, clock));
+                storefronts.add(new Storefront(target, clock, horizon));
             }
             BlockingQueue<Storefront> idle = new ArrayBlockingQueue<>(workers, false, storefronts);
             Parallel.each(turns, workers, slice -> {
@@ -305,7 +307,7 @@ public final class Gatherer implements AutoCloseable {
             untraced.addAndGet(calls.get("").size());
         }
         for (String customer : customers) {
-            List<Exchange> history = histories.get(customer);
+            List<Exchange> history = histories.get(customer).stream().map(horizon::apply).toList();
             List<Exchange> audit = audits.get(customer);
             CustomerEvidence evidence = timeline.evidence(customer, history, audit, ofClusters(calls.get(customer)));
             if (!followUp.takes(evidence, history, audit)) {

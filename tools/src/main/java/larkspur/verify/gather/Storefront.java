@@ -42,13 +42,15 @@ final class Storefront implements AutoCloseable {
     private final ApiRequests requests;
     private final Router router;
     private final RunClock clock;
+    private final Horizon horizon;
     /** Holds at most a slice's requests. */
     private final Deque<Query> queued = new ArrayDeque<>();
 
     private CompletableFuture<Storefront> finished = new CompletableFuture<>();
     private int inFlight;
 
-    Storefront(Target target, RunClock clock) throws IOException {
+    Storefront(Target target, RunClock clock, Horizon horizon) throws IOException {
+        this.horizon = horizon;
         this.clock = clock;
         requests = new ApiRequests(target.storefrontKey());
         try {
@@ -75,7 +77,7 @@ final class Storefront implements AutoCloseable {
                 customer,
                 requests.list(customer, PAGE, cursor),
                 Exchange.newBuilder().setList(page),
-                then);
+                answer -> then.accept(horizon.apply(answer)));
     }
 
     /** Returns once every queued request has had its callback. After it has thrown, only closing is left. */

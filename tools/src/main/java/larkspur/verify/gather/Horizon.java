@@ -1,0 +1,30 @@
+package larkspur.verify.gather;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends each list where the orders begin that a cluster had before any load, and that no ledger knows.
+ *
+ * @param first null if there are none
+ */
+public record Horizon(@Nullable Instant first) {
+    /** Only a page's last orders go, so an old order that stands before a newer one is still judged. */
+    Exchange apply(Exchange answer) {
+        if (first == null || !answer.hasList()) {
+            return answer;
+        }
+        long firstMicros = ChronoUnit.MICROS.between(Instant.EPOCH, first);
+        List<SeenOrder> kept = answer.getOrdersList().reversed().stream()
+                .dropWhile(order -> order.getAcceptedMicros() < firstMicros)
+                .toList()
+                .reversed();
+        return kept.size() == answer.getOrdersCount()
+                ? answer
+                : answer.toBuilder().clearOrders().addAllOrders(kept).clearNextCursor().build();
+    }
+}
