@@ -114,7 +114,7 @@ public record BackupFiles(ObjectStore store, ClusterSecret secret) {
         byte[] from(String path) throws IOException;
     }
 
-    private static List<String> pathsOf(String name) {
+    static List<String> pathsOf(String name) {
         return List.of(name, name + COPY);
     }
 

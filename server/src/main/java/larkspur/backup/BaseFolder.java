@@ -1,13 +1,24 @@
 package larkspur.backup;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainEnd;
+import larkspur.storage.SealedName;
 
-/** A copy of a group's rows: the parts of its files, and then a manifest. All its methods that can fail block. */
+/**
+ * A copy of a group's rows: the parts of its files, and then a manifest. The manifest may name sealed files in the folders of earlier
+ * bases. All its methods that can fail block.
+ */
 record BaseFolder(BackupFiles files, String path) {
     static BaseFolder of(GroupFolder group, BaseRef base) {
         return new BaseFolder(
@@ -21,11 +32,59 @@ record BaseFolder(BackupFiles files, String path) {
     }
 
     void writePart(int number, byte[] bytes) throws IOException {
-        files.writeDense(partPath(number), bytes);
+        files.writeDense(partPath(path, number), bytes);
     }
 
-    byte[] readPart(int number) throws IOException {
-        return files.read(partPath(number));
+    /** A manifest's files, each with the folder that has its parts. */
+    List<BaseManifest.File> locate(BaseManifest manifest) {
+        List<BaseManifest.File> located = new ArrayList<>();
+        int ownParts = 0;
+        for (BaseManifest.File file : manifest.getFilesList()) {
+            boolean isOwn = file.getHome().isEmpty();
+            located.add(isOwn ? file.toBuilder().setHome(path).setFirstPart(ownParts).build() : file);
+            ownParts += isOwn ? file.getParts() : 0;
+        }
+        return located;
+    }
+
+    /** The paths of the parts of these {@linkplain #locate located} files, in order. */
+    static List<String> partsOf(List<BaseManifest.File> located) {
+        return located.stream()
+                .flatMap(file -> IntStream.range(0, file.getParts())
+                        .mapToObj(part -> partPath(file.getHome(), file.getFirstPart() + part)))
+                .toList();
+    }
+
+    /** The paths of all the parts that it needs. There are none if it is not finished. */
+    List<String> parts() throws IOException {
+        try {
+            return partsOf(locate(readManifest()));
+        } catch (DamagedBackup _) {
+            return List.of();
+        }
+    }
+
+    /**
+     * Its sealed files that a later base need not store again, by name. They are those of which the store still lists both copies, and
+     * none if they were written with a former secret.
+     */
+    Map<String, BaseManifest.File> shareable() throws IOException {
+        Map<String, BaseManifest.File> sound = new HashMap<>();
+        if (finished().isEmpty() || files.needsOldSecret(path + "/manifest")) {
+            return sound;
+        }
+        Set<String> homes = new HashSet<>();
+        Set<String> listed = new HashSet<>();
+        for (BaseManifest.File file : locate(readManifest())) {
+            if (SealedName.is(file.getName()) && homes.add(file.getHome())) {
+                listed.addAll(files.store().list(file.getHome()));
+            }
+            if (SealedName.is(file.getName())
+                    && partsOf(List.of(file)).stream().allMatch(part -> listed.containsAll(BackupFiles.pathsOf(part)))) {
+                sound.put(file.getName(), file);
+            }
+        }
+        return sound;
     }
 
     /**
@@ -34,16 +93,23 @@ record BaseFolder(BackupFiles files, String path) {
      * @return the part to go on from
      */
     int check(int from, long enoughBytes) throws IOException {
-        int parts = mendManifest().getFilesList().stream()
-                .mapToInt(BaseManifest.File::getParts)
-                .sum();
+        List<String> parts = partsOf(locate(mendManifest()));
         int next = from;
         long bytes = 0;
-        for (int read = 0; read < parts && bytes < enoughBytes; read++) {
-            next %= parts;
-            bytes += files.mend(partPath(next++)).length;
+        for (int read = 0; read < parts.size() && bytes < enoughBytes; read++) {
+            next %= parts.size();
+            bytes += files.mend(parts.get(next++)).length;
         }
         return next;
+    }
+
+    /** The same for all the parts that it does not share with an earlier base. */
+    void checkOwnParts() throws IOException {
+        for (String part : partsOf(locate(mendManifest()))) {
+            if (part.startsWith(path + "/")) {
+                var _ = files.mend(part);
+            }
+        }
     }
 
     void writeManifest(BaseManifest manifest) throws IOException {
@@ -81,11 +147,19 @@ record BaseFolder(BackupFiles files, String path) {
     }
 
     void delete() throws IOException {
-        files.store().cancelUploads(path);
-        files.store().delete(files.store().list(path));
+        deleteAllBut(Set.of());
     }
 
-    private String partPath(int number) {
-        return path + "/part-" + number;
+    /** @param parts those that later bases need */
+    void deleteAllBut(Set<String> parts) throws IOException {
+        files.store().cancelUploads(path);
+        files.store()
+                .delete(files.store().list(path).stream()
+                        .filter(file -> !parts.contains(BackupFiles.originalOf(file)))
+                        .toList());
+    }
+
+    private static String partPath(String folder, int number) {
+        return folder + "/part-" + number;
     }
 }

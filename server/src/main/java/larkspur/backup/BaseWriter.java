@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.BaseManifest;
@@ -14,9 +16,14 @@ import larkspur.platform.LoadMonitor;
 import larkspur.replication.GroupId;
 import larkspur.replication.LogTail;
 import larkspur.replication.StoreExport;
+import larkspur.storage.SealedName;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a group's rows to the store whenever its chain needs a new base, one part at a time, while the log goes on being shipped. A copy may take longer than a term lasts, so it goes on afterwards, and a later leader has the chain name it. */
+/**
+ * Copies a group's rows to the store whenever its chain needs a new base, one part at a time, while the log goes on being shipped. It
+ * leaves out the sealed files that the base before has. A copy may take longer than a term lasts, so it goes on afterwards, and a later
+ * leader has the chain name it. See journal/incremental-bases.md.
+ */
 final class BaseWriter {
     private static final int PART_BYTES = 4 << 20;
     private static final Duration LONGEST_INTERVAL = Duration.ofDays(1);
@@ -25,6 +32,10 @@ final class BaseWriter {
     private static final int MOST_LOG_TO_A_BASE = 8;
 
     private static final long SMALL_LOG_BYTES = 64 << 20;
+
+    /** Sealed files cost a new base nothing, so with those a base is due once the log takes about half a minute to replay. */
+    private static final long LONG_LOG_BYTES = 1 << 30;
+
     private static final Duration RETRY = Duration.ofSeconds(1);
 
     /** Between parts. A base never stops altogether, since a restore may have no other. */
@@ -123,9 +134,24 @@ final class BaseWriter {
         return !stored.hasBase()
                 || stored.getDoubledSinceBase() != base.getId()
                 || Math.abs(to.clock().millis() - base.getAtMillis()) >= interval
-                || stored.getLogBytes() - base.getLogBytes()
-                        > Math.max(SMALL_LOG_BYTES, MOST_LOG_TO_A_BASE * base.getBytes());
+                || stored.getLogBytes() - base.getLogBytes() > longestLogAfter(base);
     }
+
+    private static long longestLogAfter(BaseRef base) {
+        return Math.max(
+                MOST_LOG_TO_A_BASE * (base.getBytes() - base.getSealedBytes()),
+                Math.clamp(MOST_LOG_TO_A_BASE * base.getBytes(), SMALL_LOG_BYTES, LONG_LOG_BYTES));
+    }
+
+    /** The base whose sealed files the next one may share. */
+    static Optional<BaseRef> predecessorIn(ChainState state) {
+        return state.hasBase()
+                ? Optional.of(state.getBase())
+                : Optional.of(state.getFormerBase()).filter(_ -> state.hasFormerBase());
+    }
+
+    /** What an export has, and which of that the store has already. */
+    private record Stock(SortedMap<String, Long> sizes, Map<String, BaseManifest.File> shared) {}
 
     private record Part(String file, long offset, int length) {}
 
@@ -135,11 +161,13 @@ final class BaseWriter {
         final BaseManifest.Builder manifest = BaseManifest.newBuilder();
         final List<Part> parts = new ArrayList<>();
         final long replacedId;
+        final Optional<BaseFolder> predecessor;
         boolean announced;
         boolean finished;
 
         Attempt(Chain chain, long nextSegment, ChainState stored) {
             replacedId = stored.getBase().getId();
+            predecessor = predecessorIn(stored).map(earlier -> BaseFolder.of(chain.folder(), earlier));
             base = BaseRef.newBuilder()
                     .setChain(chain.name())
                     .setFirstSegment(nextSegment)
@@ -170,9 +198,9 @@ final class BaseWriter {
 
         void verify(StoreExport export) {
             base.setWholeAtIndex(tail.end().index());
-            to.bulk().run(export::verify, sizes -> {
-                sizes.ifPresent(files -> files.forEach(this::divide));
-                if (sizes.isPresent()) {
+            to.bulk().run(() -> takeStock(export), stock -> {
+                stock.ifPresent(found -> found.sizes.forEach((file, size) -> add(file, size, found.shared.get(file))));
+                if (stock.isPresent()) {
                     upload(export, 0, 1);
                 } else {
                     to.loop().schedule(RETRY.multipliedBy(MOST_TRIES), () -> giveUp(export, true));
@@ -180,9 +208,19 @@ final class BaseWriter {
             });
         }
 
-        void divide(String file, long size) {
+        Stock takeStock(StoreExport export) throws IOException {
+            SortedMap<String, Long> sizes = export.verify();
+            boolean mayShare = predecessor.isPresent() && sizes.keySet().stream().anyMatch(SealedName::is);
+            return new Stock(sizes, mayShare ? predecessor.get().shareable() : Map.of());
+        }
+
+        void add(String file, long size, BaseManifest.@Nullable File shared) {
+            base.setBytes(base.getBytes() + size).setSealedBytes(base.getSealedBytes() + (SealedName.is(file) ? size : 0));
+            if (shared != null) {
+                manifest.addFiles(shared);
+                return;
+            }
             manifest.addFilesBuilder().setName(file).setParts((int) Math.ceilDiv(size, PART_BYTES));
-            base.setBytes(base.getBytes() + size);
             for (long offset = 0; offset < size; offset += PART_BYTES) {
                 parts.add(new Part(file, offset, (int) Math.min(PART_BYTES, size - offset)));
             }
@@ -219,7 +257,12 @@ final class BaseWriter {
                 return () -> folder.writeManifest(whole);
             }
             Part part = parts.get(number);
-            return () -> folder.writePart(number, export.read(part.file, part.offset, part.length));
+            return () -> {
+                if (part.offset == 0 && SealedName.is(part.file)) {
+                    export.verifySealed(part.file);
+                }
+                folder.writePart(number, export.read(part.file, part.offset, part.length));
+            };
         }
 
         void giveUp(StoreExport export, boolean deletes) {

@@ -3,6 +3,7 @@ package larkspur.backup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -119,9 +120,14 @@ final class ChainUpkeep {
             Optional<BaseRef> oldestKept = bases.get(index).finished().filter(base -> base.getAtMillis() <= millis);
             if (oldestKept.isPresent()
                     && ageOf(oldestKept.get()) <= ageMillis
-                    && mayReplaceOlderFiles(oldestKept.get(), index > 0)) {
+                    && mayReplaceOlderFiles(oldestKept.get(), bases.subList(0, index))) {
+                // A base that is still being written shares only what the current one has.
+                Set<String> shared = new HashSet<>();
+                for (BaseFolder kept : bases.subList(index, bases.size())) {
+                    shared.addAll(kept.equals(current) ? BaseFolder.partsOf(kept.locate(kept.readManifest())) : kept.parts());
+                }
                 for (BaseFolder older : bases.subList(0, index)) {
-                    older.delete();
+                    older.deleteAllBut(shared);
                 }
                 String keptChain = oldestKept.get().getChain();
                 for (Chain older : chains.stream()
@@ -136,17 +142,26 @@ final class ChainUpkeep {
         }
     }
 
-    /** Reads the base whole, unless what came before it has been deleted already. */
-    private boolean mayReplaceOlderFiles(BaseRef base, boolean hasOlderBases) throws IOException {
+    /** Reads what the base has added, unless what came before it has been deleted already. Older bases could replace no part that it shares with them. */
+    private boolean mayReplaceOlderFiles(BaseRef base, List<BaseFolder> older) throws IOException {
         try {
-            if (hasOlderBases || folder.chain(base.getChain()).firstSegment() < base.getFirstSegment()) {
-                var _ = BaseFolder.of(folder, base).check(0, Long.MAX_VALUE);
+            if (folder.chain(base.getChain()).firstSegment() < base.getFirstSegment() || isAnyFinished(older)) {
+                BaseFolder.of(folder, base).checkOwnParts();
             }
             return true;
         } catch (DamagedBackup e) {
             to.loop().execute(() -> to.bulk().complain(e.getMessage() + ". The files before that base are kept"));
             return false;
         }
+    }
+
+    private static boolean isAnyFinished(List<BaseFolder> bases) throws IOException {
+        for (BaseFolder base : bases.reversed()) {
+            if (base.finished().isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A base that no chain has named never comes of age, since restores go on needing the one before it. */

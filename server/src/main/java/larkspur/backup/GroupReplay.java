@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.EntryId;
@@ -63,15 +62,9 @@ final class GroupReplay implements AutoCloseable {
     }
 
     private static void load(BaseFolder base, Disk disk, String folder, Executor readers) throws IOException {
-        List<BaseManifest.File> files = base.readManifest().getFilesList();
+        List<BaseManifest.File> files = base.locate(base.readManifest());
         ReadAhead<byte[]> parts = new ReadAhead<>(
-                readers,
-                IntStream.range(
-                                0,
-                                files.stream()
-                                        .mapToInt(BaseManifest.File::getParts)
-                                        .sum())
-                        .mapToObj(number -> () -> base.readPart(number)));
+                readers, BaseFolder.partsOf(files).stream().map(part -> () -> base.files().read(part)));
         for (BaseManifest.File file : files) {
             try (Disk.File target = disk.open(folder + "/" + file.getName())) {
                 for (int part = 0; part < file.getParts(); part++) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.StoreWorker;
+import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainState;
 import larkspur.backup.v1.ChainStateOrBuilder;
 import larkspur.backup.v1.EntryId;
@@ -375,12 +376,16 @@ final class Shipper {
         busy = true;
         ancestry.add(fence);
         Optional<Survey> continued = own.filter(_ -> mayContinue);
+        // A damaged file must not be shared again, and a recovery may follow a restore that has skipped one.
+        Optional<BaseRef> former = own.filter(found -> found.chain().fence().timeline() == fence.timeline()
+                        && (chain == null || !upkeep.hasFoundDamageIn(chain)))
+                .flatMap(found -> BaseWriter.predecessorIn(found.state()));
         Runnable beginning = () -> begin(
                 fence,
                 continued
                         .flatMap(this::continuing)
                         .or(() -> mayContinue ? fromFork() : Optional.empty())
-                        .orElseGet(this::afresh));
+                        .orElseGet(() -> afresh(former)));
         group.store()
                 .whenConfirmed(() -> latest.filter(found -> found.damage().isEmpty()
                                 && !found.chain().fence().equals(fence))
@@ -434,11 +439,12 @@ final class Shipper {
                         ChainState.newBuilder().setForkedAt(fork).setLast(fork).setLastWrite(fork));
     }
 
-    private ChainState.Builder afresh() {
+    private ChainState.Builder afresh(Optional<BaseRef> former) {
         LOG.info("The backup of {} starts from a new base", group.id());
         tail.seek(tail.end());
-        return ChainState.newBuilder()
-                .setLast(idOf(tail.end()))
+        ChainState.Builder state = ChainState.newBuilder();
+        former.ifPresent(state::setFormerBase);
+        return state.setLast(idOf(tail.end()))
                 .setLastWrite(ancestry.lastWrite())
                 .setStoredSplit(lastSplit);
     }
@@ -476,6 +482,7 @@ final class Shipper {
         bases.wholeAt(state)
                 .ifPresent(base -> state.setBase(age.stamp(base))
                         .setDoubledSinceBase(base.getId())
+                        .clearFormerBase()
                         .clearBegunBases());
         boolean complete = state.getLast().getIndex() == tail.end().index();
         if (complete) {

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.platform.Disk;
 import larkspur.storage.Database;
 import larkspur.storage.DiskFull;
+import larkspur.storage.SealedName;
 
 /**
  * The files of a checkpoint, under names of their own that merges leave alone. They lack some rows that later entries delete, so they are whole
@@ -42,10 +43,10 @@ public final class StoreExport implements AutoCloseable {
         }
     }
 
-    /** Reads the files through, and returns their sizes by name. Throws {@link larkspur.storage.Corruption} if one is damaged. */
+    /** Reads all but the sealed files through, and returns the sizes of all by name. Throws {@link larkspur.storage.Corruption} if one is damaged. */
     public SortedMap<String, Long> verify() {
         use();
-        engine.verify(folder, () -> {});
+        engine.verifyUnsealed(folder, () -> {});
         SortedMap<String, Long> sizes = new TreeMap<>();
         for (String name : disk.list(folder)) {
             try (Disk.File file = disk.open(folder + "/" + name)) {
@@ -55,6 +56,12 @@ public final class StoreExport implements AutoCloseable {
         // A deletion meanwhile would have left files out.
         use();
         return sizes;
+    }
+
+    /** The same for one sealed file. */
+    public synchronized void verifySealed(String name) {
+        use();
+        SealedName.verify(disk, folder, name);
     }
 
     public synchronized byte[] read(String name, long offset, int length) {
