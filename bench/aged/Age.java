@@ -239,10 +239,7 @@ public final class Age {
                     .setAccepted(totals.getAccepted() + orders)
                     .build()
                     .toByteString();
-            EffectReader put = new EffectReader();
-            byte[] entry = Effects.putOf(TOTALS, raised).toByteArray();
-            put.over(entry, 0, entry.length).nextWithoutHash();
-            rows.write(each -> each.accept(put), rows.checkpoint());
+            rows.write(SortedEffects.of(Stream.of(new Effect(Effect.Kind.PUT, TOTALS, raised))), rows.checkpoint());
         }
     }
 

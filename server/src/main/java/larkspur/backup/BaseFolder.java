@@ -41,7 +41,13 @@ record BaseFolder(BackupFiles files, String path) {
         int ownParts = 0;
         for (BaseManifest.File file : manifest.getFilesList()) {
             boolean isOwn = file.getHome().isEmpty();
-            located.add(isOwn ? file.toBuilder().setHome(path).setFirstPart(ownParts).build() : file);
+            located.add(
+                    isOwn
+                            ? file.toBuilder()
+                                    .setHome(path)
+                                    .setFirstPart(ownParts)
+                                    .build()
+                            : file);
             ownParts += isOwn ? file.getParts() : 0;
         }
         return located;
@@ -80,7 +86,8 @@ record BaseFolder(BackupFiles files, String path) {
                 listed.addAll(files.store().list(file.getHome()));
             }
             if (SealedName.is(file.getName())
-                    && partsOf(List.of(file)).stream().allMatch(part -> listed.containsAll(BackupFiles.pathsOf(part)))) {
+                    && partsOf(List.of(file)).stream()
+                            .allMatch(part -> listed.containsAll(BackupFiles.pathsOf(part)))) {
                 sound.put(file.getName(), file);
             }
         }

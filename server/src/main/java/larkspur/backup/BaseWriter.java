@@ -210,12 +210,14 @@ final class BaseWriter {
 
         Stock takeStock(StoreExport export) throws IOException {
             SortedMap<String, Long> sizes = export.verify();
-            boolean mayShare = predecessor.isPresent() && sizes.keySet().stream().anyMatch(SealedName::is);
+            boolean mayShare =
+                    predecessor.isPresent() && sizes.keySet().stream().anyMatch(SealedName::is);
             return new Stock(sizes, mayShare ? predecessor.get().shareable() : Map.of());
         }
 
         void add(String file, long size, BaseManifest.@Nullable File shared) {
-            base.setBytes(base.getBytes() + size).setSealedBytes(base.getSealedBytes() + (SealedName.is(file) ? size : 0));
+            base.setBytes(base.getBytes() + size)
+                    .setSealedBytes(base.getSealedBytes() + (SealedName.is(file) ? size : 0));
             if (shared != null) {
                 manifest.addFiles(shared);
                 return;

@@ -124,7 +124,8 @@ final class ChainUpkeep {
                 // A base that is still being written shares only what the current one has.
                 Set<String> shared = new HashSet<>();
                 for (BaseFolder kept : bases.subList(index, bases.size())) {
-                    shared.addAll(kept.equals(current) ? BaseFolder.partsOf(kept.locate(kept.readManifest())) : kept.parts());
+                    shared.addAll(
+                            kept.equals(current) ? BaseFolder.partsOf(kept.locate(kept.readManifest())) : kept.parts());
                 }
                 for (BaseFolder older : bases.subList(0, index)) {
                     older.deleteAllBut(shared);

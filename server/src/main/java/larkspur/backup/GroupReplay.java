@@ -64,7 +64,9 @@ final class GroupReplay implements AutoCloseable {
     private static void load(BaseFolder base, Disk disk, String folder, Executor readers) throws IOException {
         List<BaseManifest.File> files = base.locate(base.readManifest());
         ReadAhead<byte[]> parts = new ReadAhead<>(
-                readers, BaseFolder.partsOf(files).stream().map(part -> () -> base.files().read(part)));
+                readers,
+                BaseFolder.partsOf(files).stream()
+                        .map(part -> () -> base.files().read(part)));
         for (BaseManifest.File file : files) {
             try (Disk.File target = disk.open(folder + "/" + file.getName())) {
                 for (int part = 0; part < file.getParts(); part++) {

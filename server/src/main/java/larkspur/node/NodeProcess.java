@@ -198,7 +198,10 @@ final class NodeProcess {
                 settings.id(),
                 settings.dataDir(),
                 random,
-                room.limits(), SealedTables.sealing(), indexes, room::isShortWith);
+                room.limits(),
+                SealedTables.sealing(),
+                indexes,
+                room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));

@@ -76,7 +76,8 @@ public record Verifier(
     }
 
     boolean judgesLike(Verifier other) {
-        return equals(new Verifier(patience, other.clockError, other.allowStuck, other.retryBudget, other.acceptedFrom));
+        return equals(
+                new Verifier(patience, other.clockError, other.allowStuck, other.retryBudget, other.acceptedFrom));
     }
 
     /** Otherwise the rest of a sale's orders would pass as placed by hand, with no request to compare them to. */

@@ -64,7 +64,8 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--accepted-from",
             paramLabel = "TIME",
-            description = "Leave out the orders from before this time, such as 2027-01-08T15:04:05Z, which no load has placed.")
+            description =
+                    "Leave out the orders from before this time, such as 2027-01-08T15:04:05Z, which no load has placed.")
     private @Nullable Instant acceptedFrom;
 
     @Option(
@@ -115,13 +116,14 @@ public final class VerifyCommand implements Callable<Integer> {
             Files.write(save, new byte[0]);
         }
         long beganNanos = System.nanoTime();
-        PartReport report = new Verifier(wait, clockError, allowStuck, retryBudget, acceptedFrom).examine(target, part, phase -> {
-            if (!json) {
-                err.printf(
-                        "%4d s  %s...%n",
-                        Duration.ofNanos(System.nanoTime() - beganNanos).toSeconds(), phase);
-            }
-        });
+        PartReport report = new Verifier(wait, clockError, allowStuck, retryBudget, acceptedFrom)
+                .examine(target, part, phase -> {
+                    if (!json) {
+                        err.printf(
+                                "%4d s  %s...%n",
+                                Duration.ofNanos(System.nanoTime() - beganNanos).toSeconds(), phase);
+                    }
+                });
         if (save != null) {
             report.write(save);
         }

@@ -50,7 +50,17 @@ public final class DiskStores implements AutoCloseable {
 
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
-        this(loop, ticker, network, node, folder, random, limits, Sealing.NONE, new IndexCache(IndexCache.USUAL_BYTES), _ -> false);
+        this(
+                loop,
+                ticker,
+                network,
+                node,
+                folder,
+                random,
+                limits,
+                Sealing.NONE,
+                new IndexCache(IndexCache.USUAL_BYTES),
+                _ -> false);
     }
 
     /** @param shortWith whether orders would be refused for want of room, with so many more bytes on the disk. Any thread may ask */
@@ -61,7 +71,10 @@ public final class DiskStores implements AutoCloseable {
             int node,
             Path folder,
             RandomGenerator random,
-            Limits limits, Sealing sealing, IndexCache indexes, LongPredicate shortWith) {
+            Limits limits,
+            Sealing sealing,
+            IndexCache indexes,
+            LongPredicate shortWith) {
         disk = new FileDisk(folder);
         logFolder = new FileDisk(folder.resolve("log"));
         merges = new Merges(usualMerges, reliefMerges, shortWith);

@@ -99,7 +99,8 @@ public final class SortedEngine implements Database.Engine {
     private void verify(String folder, boolean sealedToo, Runnable onDamage) {
         try {
             Optional<Manifest> manifest = Manifest.read(disk, folder);
-            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, cache, folder, found)).orElse(SealedRuns.NONE);
+            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, cache, folder, found))
+                    .orElse(SealedRuns.NONE);
             if (sealedToo) {
                 runs.files().forEach(file -> SealedName.verify(disk, folder, file.name()));
             }

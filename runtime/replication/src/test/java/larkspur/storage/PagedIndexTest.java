@@ -71,8 +71,9 @@ class PagedIndexTest {
         cache = new IndexCache(2 * IndexCache.PAGE_BYTES);
         try (SortedFile file = new SortedFile(disk, cache, "rows", "file");
                 ExecutorService threads = Executors.newFixedThreadPool(3)) {
-            List<Future<List<Integer>>> readers =
-                    Stream.generate(() -> threads.submit(() -> foundIn(file))).limit(3).toList();
+            List<Future<List<Integer>>> readers = Stream.generate(() -> threads.submit(() -> foundIn(file)))
+                    .limit(3)
+                    .toList();
 
             assertThat(readers).allSatisfy(found -> assertThat(found.get()).hasSize(KEYS));
             assertThat(cache.heldBytes()).isBetween(1L, 2L * IndexCache.PAGE_BYTES);

@@ -95,7 +95,8 @@ class SealedBackupTest {
             shop.idle(60);
 
             assertThat(bases(shop)).hasSize(2).contains(first);
-            assertThat(partsOf(shop, bases(shop).getLast())).isLessThan(2 * (shop.backlog("accepted") - ORDERS) + ORDERS);
+            assertThat(partsOf(shop, bases(shop).getLast()))
+                    .isLessThan(2 * (shop.backlog("accepted") - ORDERS) + ORDERS);
             restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, placed);
             assertWhole(shop, later);

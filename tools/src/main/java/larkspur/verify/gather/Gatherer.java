@@ -307,7 +307,8 @@ public final class Gatherer implements AutoCloseable {
             untraced.addAndGet(calls.get("").size());
         }
         for (String customer : customers) {
-            List<Exchange> history = histories.get(customer).stream().map(horizon::apply).toList();
+            List<Exchange> history =
+                    histories.get(customer).stream().map(horizon::apply).toList();
             List<Exchange> audit = audits.get(customer);
             CustomerEvidence evidence = timeline.evidence(customer, history, audit, ofClusters(calls.get(customer)));
             if (!followUp.takes(evidence, history, audit)) {

@@ -25,6 +25,10 @@ public record Horizon(@Nullable Instant first) {
                 .reversed();
         return kept.size() == answer.getOrdersCount()
                 ? answer
-                : answer.toBuilder().clearOrders().addAllOrders(kept).clearNextCursor().build();
+                : answer.toBuilder()
+                        .clearOrders()
+                        .addAllOrders(kept)
+                        .clearNextCursor()
+                        .build();
     }
 }

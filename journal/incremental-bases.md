@@ -1,0 +1,39 @@
+# Bases that share sealed files
+
+## The problem
+
+Each base was a full copy of a shard's rows. With a week stored that is 12 GB a shard every day, in two copies, for 1.8 GB of new orders. Before an old base was deleted, the next one was read back whole as well.
+
+## The options
+
+They were compared by argument.
+
+| Option | Verdict |
+|---|---|
+| One pool of sealed files for the whole cluster, by name | The halves of a split would share their files. But one leader's deletion races with another's decision not to upload, and a store has no transactions. It needs leases or a grace time, and a node can stand still for longer than any |
+| One pool for each shard | The same race, between a deposed leader and its heir |
+| **A file lies in the folder of the base that first stored it, and a base shares only what its predecessor has** | Chosen. The predecessor is the current base, which is never deleted, so there is no race. Nobody writes in another leader's folder, as before |
+
+A manifest names each shared file's folder. An expired base loses its manifest and every part that no kept manifest names.
+
+- Before it shares a file, the writer lists its folder. A file that lacks either copy is stored again.
+- A base shares nothing with one that was written under a former secret, so that secret can be dropped as before.
+- A chain that starts afresh, as after a long outage of the store, remembers the last base in `former_base`. Otherwise each such outage would cost a full upload, during which nothing new could be restored.
+- It does not do so after damage was found, or across a recovery. A restore with `--skip-damaged` replays the log, seals the same files again, and would then share the very part that it had skipped.
+- Before older bases are deleted, only the parts that the next base added are read back. The older ones could replace no part that it shares with them.
+
+## How often
+
+A restore replays about 30 MB of log a second on one core, and a shard writes about 11 GB a day. With the old rule, a base was due when the log reached eight times its size, which with a week stored is never, so the log was a day long.
+A base is now also due after 1 GiB of log, unless its unsealed rows are large. That is about every three hours.
+
+The price is that most orders are uploaded twice: in their hourly run, and again when the day is gathered. One base a day, just after the gathering, would upload each once, but a node would then replay over half an hour of log.
+
+## What it costs
+
+A file of which both copies are damaged is now missing from every base that shares it, where each day's base had its own. The check that reads 4 MB a minute finds that within about two days, and a full base follows.
+
+## What is left
+
+A restore still copies every sealed file before its node starts. To take orders sooner, a store would have to open with files absent, fetch them from the backup by name, and answer 503 for reads that need one meanwhile.
+New UUIDv7 keys need none. But snapshots, the scrub, the purge and the next base would each have to wait for those files.
