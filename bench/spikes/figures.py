@@ -50,7 +50,7 @@ def describe(rows: list[Row]) -> str:
         statistics.mean(column("accepted")),
         min((sum(pair) / 2 for pair in itertools.pairwise(column("settled")[3:])), default=0),
         sum(column("refused") + column("not_placed")),
-        sum(column("unknown")),
+        sum(column("unknown")) - sum(column("not_placed")),
         statistics.median(column("accept_p99_ms")),
         max(column("accept_p99_ms")),
         max(column("accept_max_ms")),

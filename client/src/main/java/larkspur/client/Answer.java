@@ -19,7 +19,7 @@ final class Answer implements Consumer<Try> {
     public void accept(Try ended) {
         if (ended.last()) {
             last.complete(ended);
-        } else if (!(ended.result() instanceof HttpClient.NotSent)) {
+        } else if (!ended.tookNoEffect()) {
             earlierTryInDoubt = true;
         }
     }
@@ -43,7 +43,12 @@ final class Answer implements Consumer<Try> {
     }
 
     void giveUp(String cause) {
-        last.complete(new Try(0, "", 0, new HttpClient.InDoubt(cause), Problem.noAnswer(cause), true));
+        last.complete(new Try(0, "", 0, new HttpClient.InDoubt(cause), Problem.noAnswer(cause), false, true));
+    }
+
+    /** Whether every try failed, and certainly did nothing. */
+    boolean tookNoEffect() {
+        return last.join().tookNoEffect() && !earlierTryInDoubt;
     }
 
     @Nullable

@@ -89,7 +89,7 @@ public final class OrderClient implements AutoCloseable {
             return new Placement.Refused(problem.code(), problem.retryAfter());
         }
         if (problem != null && (problem.refused() || leavesDoubt(problem, answer))) {
-            return new Placement.Undecided(problem);
+            return new Placement.Undecided(answer.tookNoEffect() ? problem.asNotPlaced() : problem);
         }
         HttpResponse accepted = answer.success("Can't place the order");
         return new Placement.Accepted(

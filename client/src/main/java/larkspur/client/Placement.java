@@ -19,5 +19,13 @@ public sealed interface Placement {
     record Refused(String code, Duration retryAfter) implements Placement {}
 
     /** The order may or may not exist. Place it again under the same key, which can't make a second one. */
-    record Undecided(Problem lastProblem) implements Placement {}
+    record Undecided(Problem lastProblem) implements Placement {
+        /**
+         * This call certainly placed no order, and never will, as when the cluster was overloaded or down throughout. If no other call
+         * has used the key, no order exists. Otherwise that call may have placed one.
+         */
+        public boolean placedNothing() {
+            return lastProblem.code().equals(Problem.NOT_PLACED);
+        }
+    }
 }

@@ -2,6 +2,7 @@ package larkspur.client;
 
 import java.time.Duration;
 import java.util.Set;
+import java.util.regex.Pattern;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JacksonException;
@@ -13,7 +14,7 @@ import tools.jackson.databind.node.MissingNode;
  * Why a request did not succeed.
  *
  * @param status the HTTP status, or 0 if nothing came back
- * @param code the API's word, such as {@code invalid_request}; otherwise {@code no_answer}, or {@code http_502} and the like
+ * @param code the API's word, such as {@code invalid_request}; otherwise {@code no_answer}, {@code not_placed}, or {@code http_502} and the like
  * @param field the one at fault, or empty
  * @param retryAfter zero if the answer named no time
  */
@@ -24,27 +25,43 @@ public record Problem(int status, String code, String detail, String field, Dura
             key_expired not_charged refund_too_large too_many_refunds not_confirmed too_many_shipments not_erasable
             internal_error backlog_full storage_full overloaded unavailable order_unknown unseen_dead_letter""".split("\\s"));
 
+    private static final Pattern SECONDS = Pattern.compile("\\d{1,6}");
+
+    static final String NOT_PLACED = "not_placed";
+
     /** Of a result that is not a success. */
     public static Problem of(HttpClient.Result result) {
         return switch (result) {
             case HttpClient.NotSent(String cause) -> noAnswer(cause);
             case HttpClient.InDoubt(String cause) -> noAnswer(cause);
-            case HttpResponse response -> {
-                JsonNode body = body(response);
-                String seconds = response.headers().get("retry-after");
-                yield new Problem(
-                        response.status(),
-                        codeOf(response, body),
-                        body.path("detail").asString(""),
-                        body.hasNonNull("field") ? body.path("field").asString("") : "",
-                        Duration.ofSeconds(
-                                seconds != null && seconds.matches("\\d{1,6}") ? Long.parseLong(seconds) : 0));
-            }
+            case HttpResponse response -> of(response, body(response));
         };
+    }
+
+    static Problem of(HttpResponse response, JsonNode body) {
+        return new Problem(
+                response.status(),
+                codeOf(response, body),
+                body.path("detail").asString(""),
+                body.hasNonNull("field") ? body.path("field").asString("") : "",
+                retryAfter(response));
+    }
+
+    /** The pause that an answer asks for, or zero. A busy node's answer to a read asks for one too. */
+    public static Duration retryAfter(HttpResponse response) {
+        String seconds = response.headers().get("retry-after");
+        return seconds != null && SECONDS.matcher(seconds).matches()
+                ? Duration.ofSeconds(Long.parseLong(seconds))
+                : Duration.ZERO;
     }
 
     static Problem noAnswer(String cause) {
         return new Problem(0, "no_answer", cause, "", Duration.ZERO);
+    }
+
+    /** The same, as the end of a call of which no try did anything. */
+    Problem asNotPlaced() {
+        return new Problem(status, NOT_PLACED, detail, field, retryAfter);
     }
 
     /** No order exists under the key. */
@@ -58,9 +75,13 @@ public record Problem(int status, String code, String detail, String field, Dura
      */
     public boolean undecided() {
         return status == 0
-                || code.equals("http_" + status)
+                || isFromProxy()
                 || code.equals("stale_token")
                 || (status >= 502 && status <= 504 && !refused() && !orderUnknown());
+    }
+
+    boolean isFromProxy() {
+        return code.equals("http_" + status);
     }
 
     /** The cluster has no such order, but may have lost it. Asking again helps only after an operator has acted. */
@@ -84,7 +105,7 @@ public record Problem(int status, String code, String detail, String field, Dura
                 : "http_" + response.status();
     }
 
-    private static JsonNode body(HttpResponse response) {
+    static JsonNode body(HttpResponse response) {
         try {
             return JsonMapper.shared().readTree(response.body());
         } catch (JacksonException _) {

@@ -3,6 +3,7 @@ package larkspur.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,19 +17,22 @@ import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Sends a customer's request to the node that leads their shard, and sends the very same request again until it is decided
- * or its tries run out. It has one connection to each node that it uses, and tells of every try.
+ * or its time is up. It has one connection to each node that it uses, and tells of every try.
  */
 public final class Router implements AutoCloseable {
     /** For one try, besides any time that the request asks the node to wait. */
     public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** Before each resend. Together they outlast an election. */
-    private static final List<Duration> PAUSES = LongStream.of(20, 100, 400, 1_500, 4_000)
+    /** Before each resend. The first four outlast an election, and the last is repeated until the time is up. */
+    private static final List<Duration> PAUSES = LongStream.of(20, 100, 400, 1_500, 2_500)
             .mapToObj(Duration::ofMillis)
             .toList();
+    /** Is added to the time that a node asks for. */
+    private static final Duration SPREAD = Duration.ofMillis(300);
     /** No try begins later than this after the first one failed. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     /** Enough to reach each node of a shard. */
@@ -158,15 +162,20 @@ public final class Router implements AutoCloseable {
                         && detour(node)) {
                     return;
                 }
-                Problem problem = result instanceof HttpResponse response
-                                && (response.status() / 100 == 2 || response.status() == HttpResponse.NOT_MODIFIED)
-                        ? null
-                        : Problem.of(result);
+                Problem problem = null;
+                boolean tookNoEffect = result instanceof HttpClient.NotSent;
+                if (!(result instanceof HttpResponse response)) {
+                    problem = Problem.of(result);
+                } else if (response.status() / 100 != 2 && response.status() != HttpResponse.NOT_MODIFIED) {
+                    JsonNode body = Problem.body(response);
+                    problem = Problem.of(response, body);
+                    tookNoEffect = !problem.isFromProxy() && body.path("not_executed").asBoolean(false);
+                }
                 // Time that the node was asked to take was not spent failing.
                 giveUpNanos += Math.min(loop.nanoTime() - sentNanos, sending.waiting.toNanos());
                 int resend = resends;
                 boolean again = problem != null && problem.undecided() && resendLater(node, problem);
-                listener.accept(new Try(resend, node, sentNanos, result, problem, !again));
+                listener.accept(new Try(resend, node, sentNanos, result, problem, tookNoEffect, !again));
             });
         }
 
@@ -188,17 +197,20 @@ public final class Router implements AutoCloseable {
             if (!overloaded) {
                 routes.refreshSoon();
             }
-            if (resends == PAUSES.size() || routes.closed()) {
+            if (routes.closed()) {
                 return false;
             }
             if (resends == 0) {
                 giveUpNanos = loop.nanoTime() + PATIENCE.toNanos();
             }
-            Duration pause =
-                    Routes.jittered(PAUSES.get(resends)).plus(overloaded ? problem.retryAfter() : Duration.ZERO);
-            if (loop.nanoTime() + pause.toNanos() - giveUpNanos > 0) {
+            Duration left = Duration.ofNanos(giveUpNanos - loop.nanoTime());
+            Duration least = overloaded ? problem.retryAfter() : Duration.ZERO;
+            if (left.compareTo(least) <= 0) {
                 return false;
             }
+            // Whole seconds would bring a crowd back in waves.
+            Duration own = least.isZero() ? PAUSES.get(Math.min(resends, PAUSES.size() - 1)) : SPREAD;
+            Duration pause = Collections.min(List.of(least.plus(Routes.jittered(own)), left));
             resends++;
             loop.schedule(pause, () -> send(routes.choose(customer, overloaded ? "" : node)));
             return true;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param resend 0 for the first
  * @param sentNanos on the loop's clock
  * @param problem null if it succeeded
+ * @param tookNoEffect it failed, and certainly did nothing: it was never sent, or the node said {@code not_executed}
  * @param last no other follows
  */
 public record Try(
@@ -17,4 +18,5 @@ public record Try(
         long sentNanos,
         HttpClient.Result result,
         @Nullable Problem problem,
+        boolean tookNoEffect,
         boolean last) {}

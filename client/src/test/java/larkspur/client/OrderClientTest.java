@@ -95,6 +95,34 @@ class OrderClientTest {
     }
 
     @Test
+    void aCallHasPlacedNothingOnlyIfNoneOfItsTriesTookEffect() {
+        HttpResponse last = shed("application/problem+json").with("retry-after", "3600");
+        answer(shed("application/problem+json"), last, problem(503, "overloaded"), last, shed("application/json"), last);
+
+        assertThat(List.of(place(FIRST), place(FIRST), place(FIRST)))
+                .extracting(placement -> ((Placement.Undecided) placement).placedNothing())
+                .containsExactly(true, false, false);
+    }
+
+    @Test
+    void aRefusalAfterAShedTryIsCertain() {
+        answer(shed("application/problem+json"), problem(503, "backlog_full"));
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Refused.class);
+    }
+
+    @Test
+    void aCallGoesOnUntilItsTimeIsUp() {
+        cluster.answer = _ -> cluster.seen.size() <= 6 ? shed("application/problem+json").with("retry-after", "1") : order(202, 1, "pending");
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Accepted.class);
+    }
+
+    private static HttpResponse shed(String type) {
+        return HttpResponse.of(503, type, "{\"code\": \"overloaded\", \"not_executed\": true}".getBytes(UTF_8));
+    }
+
+    @Test
     void aRefusalIsCertainOnlyIfNoEarlierTryMayStillArrive() {
         HttpResponse full = problem(503, "backlog_full").with("retry-after", "7");
         answer(full, problem(503, "unavailable"), full);

@@ -257,8 +257,9 @@ final class Call {
         added = headers;
     }
 
+    /** Only for a request of which nothing has been done. */
     void shed(Duration overloadedFor) {
-        respond(Problem.overloaded(overloadedFor, random));
+        respond(Problem.shed(overloadedFor, random));
     }
 
     void respond(HttpResponse response) {

@@ -205,7 +205,7 @@ public final class HttpApi implements HttpHandler {
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
         } catch (Guard.InDoubt doubt) {
-            work = () -> keyWait.hold(call, Problem.unavailable(doubt.reason), () -> handle(exchange, call));
+            work = () -> keyWait.hold(call, Problem.unavailable(doubt.reason).notExecuted(), () -> handle(exchange, call));
         } catch (Problem problem) {
             work = () -> call.fail(problem);
         } catch (RuntimeException bug) {
@@ -220,7 +220,7 @@ public final class HttpApi implements HttpHandler {
     public HttpResponse refuse(int status, String cause) {
         metrics.record(RequestMetrics.UNROUTED, status, metrics.nowNanos());
         return status == 503
-                ? Problem.overloaded(Duration.ZERO, random)
+                ? Problem.shed(Duration.ZERO, random)
                 : Problem.unreadable(status, cause).toResponse(random);
     }
 

@@ -39,10 +39,16 @@ final class Problem extends RuntimeException {
             Map.entry(503, "Service Unavailable"));
 
     private static final int LONGEST_SPELL_SECONDS = 5;
+    /** The Java client then has time for one more try. */
+    private static final int LONGEST_PAUSE_SECONDS = 9;
+
     /** By Retry-After, less one. A node may send more of these than of anything else. */
-    private static final List<HttpResponse> OVERLOADED = IntStream.rangeClosed(1, 3 * LONGEST_SPELL_SECONDS)
-            .mapToObj(seconds ->
-                    of(Cluster.Undecided.OVERLOADED).toResponse().with("retry-after", Integer.toString(seconds)))
+    private static final List<HttpResponse> SHED = IntStream.rangeClosed(1, LONGEST_PAUSE_SECONDS)
+            .mapToObj(seconds -> new Problem(
+                            503, "overloaded", "The cluster is overloaded, and this try did nothing. Send it again.")
+                    .notExecuted()
+                    .toResponse()
+                    .with("retry-after", Integer.toString(seconds)))
             .toList();
 
     private final int status;
@@ -50,6 +56,7 @@ final class Problem extends RuntimeException {
     private @Nullable String field;
     private transient Headers headers =
             Headers.of("content-type", "application/problem+json", "cache-control", "no-store");
+    private boolean notExecuted;
     private int minRetrySeconds;
     private int maxRetrySeconds;
 
@@ -94,9 +101,9 @@ final class Problem extends RuntimeException {
     }
 
     /** Clients that come back soon multiply the load, so the longer it has lasted, the longer they are told to wait. */
-    static HttpResponse overloaded(Duration spell, RandomGenerator random) {
+    static HttpResponse shed(Duration spell, RandomGenerator random) {
         int least = Math.clamp(spell.toSeconds(), 1, LONGEST_SPELL_SECONDS);
-        return OVERLOADED.get(random.nextInt(least - 1, 3 * least));
+        return SHED.get(random.nextInt(least - 1, Math.min(3 * least, LONGEST_PAUSE_SECONDS)));
     }
 
     static Problem of(Refusal refusal) {
@@ -223,6 +230,12 @@ final class Problem extends RuntimeException {
         return this;
     }
 
+    /** This try certainly took no effect, and never will. That says nothing of other tries under its key. */
+    Problem notExecuted() {
+        notExecuted = true;
+        return this;
+    }
+
     Problem with(String header, String value) {
         headers = headers.with(header, value);
         return this;
@@ -243,15 +256,17 @@ final class Problem extends RuntimeException {
     }
 
     private HttpResponse toResponse() {
-        return new HttpResponse(
-                status,
-                headers,
-                Json.object(json -> json.writeStringProperty("type", TYPE_PREFIX + code)
-                        .writeStringProperty("title", TITLES.get(status))
-                        .writeNumberProperty("status", status)
-                        .writeStringProperty("code", code)
-                        .writeStringProperty("detail", getMessage())
-                        .writeStringProperty("field", field)));
+        return new HttpResponse(status, headers, Json.object(json -> {
+            json.writeStringProperty("type", TYPE_PREFIX + code)
+                    .writeStringProperty("title", TITLES.get(status))
+                    .writeNumberProperty("status", status)
+                    .writeStringProperty("code", code)
+                    .writeStringProperty("detail", getMessage())
+                    .writeStringProperty("field", field);
+            if (notExecuted) {
+                json.writeBooleanProperty("not_executed", true);
+            }
+        }));
     }
 
     boolean isUnavailable() {

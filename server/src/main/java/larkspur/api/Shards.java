@@ -37,6 +37,7 @@ final class Shards {
         Optional<Duration> spell = cluster.overloadedFor();
         return spell.isEmpty()
                         || cluster.makesRoomFor(
+                                Buckets.of(order.customer()),
                                 Objects.hash(order.customer(), order.headers().get("idempotency-key")))
                 ? Optional.empty()
                 : spell;

@@ -26,6 +26,7 @@ final class IntakeRequest implements Asker<Reply> {
     private final long waitUntilNanos;
     private final Cluster.Listener callback;
     private int recalls;
+    private boolean wasAnswered;
 
     IntakeRequest(ClusterView cluster, int shard, Request request, Duration wait, Cluster.Listener callback) {
         this.cluster = cluster;
@@ -46,12 +47,20 @@ final class IntakeRequest implements Asker<Reply> {
     }
 
     @Override
+    public void tookNoEffect() {
+        if (!wasAnswered) {
+            callback.tookNoEffect();
+        }
+    }
+
+    @Override
     public boolean isGone() {
         return callback.isGone();
     }
 
     @Override
     public void answered(Reply reply) {
+        wasAnswered = true;
         if (reply.hasKeySearch() && !reply.hasLookup()) {
             KeySearch search = cluster.keySearches().furthest(request.getPlace(), reply.getKeySearch());
             cluster.intake().ask(shard, request.toBuilder().setKeySearch(search).build(), wait, this);

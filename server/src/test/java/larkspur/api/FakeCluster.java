@@ -190,7 +190,7 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public boolean makesRoomFor(int keyHash) {
+    public boolean makesRoomFor(int bucket, int keyHash) {
         return false;
     }
 

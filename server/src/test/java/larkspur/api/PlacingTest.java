@@ -34,13 +34,14 @@ class PlacingTest {
     private final Rig rig = new Rig();
 
     @ParameterizedTest
-    @CsvSource({"0, 1, 3", "2, 2, 6", "600, 5, 15"})
+    @CsvSource({"0, 1, 3", "2, 2, 6", "600, 5, 9"})
     void anOverloadedNodeAsksForLongerPausesAsItGoesOn(int seconds, int least, int most) {
         rig.cluster.overloadedFor = Optional.of(Duration.ofSeconds(seconds));
         Set<Integer> pauses = new HashSet<>();
         for (int i = 0; i < 200; i++) {
             HttpResponse response = rig.post(Rig.ORDERS, Rig.PLACING, Rig.ORDER);
             Rig.assertProblem(response, 503, "overloaded");
+            assertThat(json(response).path("not_executed").asBoolean()).isTrue();
             pauses.add(Integer.valueOf(response.headers().get("retry-after")));
         }
         assertThat(pauses).contains(least, most).allMatch(pause -> pause >= least && pause <= most);

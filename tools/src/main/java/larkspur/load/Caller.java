@@ -31,14 +31,23 @@ final class Caller {
         this.meter = meter;
     }
 
-    /** Hands over the last try. */
+    /** Hands over the last try, which counts as not executed only if no earlier one was executed either. */
     void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> done) {
         String customer = request.getCustomer();
         HttpRequest http = Requests.toHttp(request, request.hasErase() ? operators : api);
-        Consumer<Try> listener = ended -> {
-            Exchange exchange = record(ended.last() ? request : request.clone(), ended);
-            if (ended.last()) {
-                done.accept(exchange);
+        Consumer<Try> listener = new Consumer<>() {
+            private boolean inDoubt;
+
+            @Override
+            public void accept(Try ended) {
+                Exchange exchange = record(ended.last() ? request : request.clone(), ended);
+                inDoubt |= !ended.tookNoEffect();
+                if (ended.last()) {
+                    done.accept(
+                            inDoubt && exchange.getNotExecuted()
+                                    ? exchange.toBuilder().clearNotExecuted().build()
+                                    : exchange);
+                }
             }
         };
         if (throughOtherNode) {

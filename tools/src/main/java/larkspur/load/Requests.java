@@ -2,6 +2,7 @@ package larkspur.load;
 
 import java.util.OptionalLong;
 import larkspur.client.ApiRequests;
+import larkspur.client.Problem;
 import larkspur.client.Shipment;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
@@ -12,6 +13,7 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Between the history's exchanges and the HTTP API. What is sent is made from what is recorded, so the two can't differ. */
@@ -64,11 +66,14 @@ public final class Requests {
 
     public static void addAnswer(HttpClient.Result result, Exchange.Builder exchange) {
         switch (result) {
-            case HttpClient.NotSent(String cause) -> exchange.setFailure("not sent: " + cause);
+            case HttpClient.NotSent(String cause) -> exchange.setFailure("not sent: " + cause).setNotExecuted(true);
             case HttpClient.InDoubt(String cause) -> exchange.setFailure(cause);
             case HttpResponse response -> {
                 try {
                     addBody(response, exchange);
+                    if (exchange.getProblem().isEmpty()) {
+                        exchange.setPauseSeconds((int) Problem.retryAfter(response).toSeconds());
+                    }
                     exchange.setHttpStatus(response.status())
                             .setReplayed("true".equals(response.headers().get("idempotent-replayed")));
                 } catch (JacksonException e) {
@@ -89,8 +94,9 @@ public final class Requests {
         if (response.status() == HttpResponse.NOT_MODIFIED && exchange.getRead().hasKnown()) {
             exchange.addOrders(exchange.getRead().getKnown());
         } else if (response.status() / 100 != 2) {
-            exchange.setProblem(
-                    JsonMapper.shared().readTree(response.body()).path("code").asString(""));
+            JsonNode problem = JsonMapper.shared().readTree(response.body());
+            exchange.setProblem(problem.path("code").asString(""))
+                    .setNotExecuted(problem.path("not_executed").asBoolean(false));
         } else if (exchange.getRead().hasRefund()) {
             exchange.setRefund(OrderJson.refund(response.body()));
         } else if (exchange.hasList()) {

@@ -31,7 +31,8 @@ final class Series implements Closeable {
             latency(Kind.ACCEPT, "max", 100),
             count(Tally.SETTLED),
             count(Tally.RETRIED),
-            count(Tally.FAILED_AFTER_ONE_RETRY));
+            count(Tally.FAILED_AFTER_ONE_RETRY),
+            count(Tally.NOT_PLACED));
 
     private final Writer file;
 

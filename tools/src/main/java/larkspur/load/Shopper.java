@@ -19,6 +19,7 @@ final class Shopper {
     private static final int PAGE = 20;
     private static final int WALK_PAGE = 2;
     private static final int WALK_PAGES = 5;
+    private static final int READS_BEFORE_A_PAUSE = 2;
     /** More than a visit has. */
     private static final int LOOKS_BOUND = 128;
 
@@ -30,6 +31,9 @@ final class Shopper {
     private int requestsLeft;
     private Outcome best = Outcome.ERROR;
     private String cause = "";
+    private boolean mayExist;
+    private int reads;
+    private long quietUntilMicros;
     private SeenOrder known = SeenOrder.getDefaultInstance();
     /** From its acceptance until it is seen final. */
     private OpenOrder.@Nullable Builder open;
@@ -57,6 +61,7 @@ final class Shopper {
     /** An order is counted once: as accepted at its first 202, or else by the most telling answer to its sends. */
     private void onPlaced(Exchange answer) {
         Outcome outcome = Outcome.of(answer);
+        mayExist |= !answer.getNotExecuted();
         if (best == Outcome.SUCCEEDED || outcome.compareTo(best) > 0) {
             return;
         }
@@ -76,6 +81,10 @@ final class Shopper {
             }
             long walk = number * LOOKS_BOUND + i + 1;
             at(answer.getAnsweredMicros() + look.after().toNanos() / 1_000, request -> {
+                if (leavesOut(look, request.getDueMicros())) {
+                    lane.caller.meter.count(dueMicros, Tally.READS_LEFT_OUT);
+                    return;
+                }
                 switch (look.kind()) {
                     case ORDER ->
                         call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
@@ -105,6 +114,11 @@ final class Shopper {
                 }
             });
         }
+    }
+
+    /** A shopper who polls takes a busy node's hint to pause. The three reads of `flash` are made all the same. */
+    private boolean leavesOut(Visit.Look look, long nowMicros) {
+        return look.isPoll() && ++reads > READS_BEFORE_A_PAUSE && nowMicros < quietUntilMicros;
     }
 
     private void remember(Exchange answer) {
@@ -150,6 +164,8 @@ final class Shopper {
         requestsLeft++;
         lane.call(request, throughOtherNode, answer -> {
             then.accept(answer);
+            quietUntilMicros =
+                    Math.max(quietUntilMicros, answer.getAnsweredMicros() + 1_000_000L * answer.getPauseSeconds());
             for (SeenOrder seen : answer.getOrdersList()) {
                 if (open != null && lane.fates.see(open, seen, lane.caller.meter)) {
                     open = null;
@@ -169,7 +185,12 @@ final class Shopper {
                     lane.fates.leave(open.build());
                 }
             }
-            case UNDECIDED -> lane.caller.meter.count(dueMicros, Tally.UNKNOWN);
+            case UNDECIDED -> {
+                lane.caller.meter.count(dueMicros, Tally.UNKNOWN);
+                if (!mayExist) {
+                    lane.caller.meter.count(dueMicros, Tally.NOT_PLACED);
+                }
+            }
             case REFUSED -> lane.caller.meter.count(dueMicros, Tally.REFUSED + cause);
             case ERROR -> lane.caller.meter.count(dueMicros, Tally.ERRORS);
         }

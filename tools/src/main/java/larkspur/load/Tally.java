@@ -20,6 +20,10 @@ final class Tally {
     static final String SKIPPED = "skipped";
     static final String ACCEPTED = "accepted";
     static final String UNKNOWN = "unknown";
+    /** Those of the unknown of which no try took effect. */
+    static final String NOT_PLACED = "not_placed";
+
+    static final String READS_LEFT_OUT = "reads_left_out";
     static final String ERRORS = "errors";
     static final String SETTLED = "settled";
     static final String READS_FAILED = "reads_failed";

@@ -11,9 +11,18 @@ import larkspur.load.v1.Place;
  * @param duplicateAfter when the order is sent again through another node, counted from when it was due
  */
 record Visit(String customer, Place place, Optional<Duration> duplicateAfter, List<Look> looks) {
-    /** @param after counted from the order's acceptance */
-    record Look(Kind kind, Duration after, boolean throughOtherNode) {}
+    /** From the order's acceptance to its last read. */
+    static final Duration LOOKING = Duration.ofSeconds(4);
 
+    /** @param after counted from the order's acceptance */
+    record Look(Kind kind, Duration after, boolean throughOtherNode) {
+        /** Whether it only reads, and is not the last to. */
+        boolean isPoll() {
+            return kind.compareTo(Kind.WALK) <= 0 && after.compareTo(LOOKING) < 0;
+        }
+    }
+
+    /** Those that only read come first. */
     enum Kind {
         ORDER,
         /** By its id alone, as support finds it. */

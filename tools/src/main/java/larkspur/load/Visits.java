@@ -20,7 +20,6 @@ import org.apache.commons.rng.sampling.distribution.SharedStateDiscreteSampler;
 /** Draws a workload's shoppers. Each depends only on the seed and its number, so any thread can draw any of them. */
 final class Visits {
     /** When the last look comes. Nearly every order of flash is final by then, and needs no read after the run. */
-    private static final Duration LOOKING = Duration.ofSeconds(4);
 
     static final String UNDELIVERABLE = "00000";
 
@@ -184,7 +183,7 @@ final class Visits {
             } else if (workload.marketplace() && draw > 1 - MarketplaceOrders.BY_ID_SHARE) {
                 kind = Visit.Kind.ORDER_BY_ID;
             }
-            Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? LOOKING : sometime(random);
+            Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? Visit.LOOKING : sometime(random);
             looks.add(new Visit.Look(kind, after, random.nextDouble() < reads.otherNodeShare()));
         }
         // These draws come last, so that a workload without them has the same orders.
@@ -194,25 +193,25 @@ final class Visits {
         }
         if (random.nextDouble() < workload.refundedShare()) {
             looks.add(new Visit.Look(
-                    random.nextBoolean() ? Visit.Kind.PARTIAL_REFUND : Visit.Kind.REFUND, LOOKING, false));
+                    random.nextBoolean() ? Visit.Kind.PARTIAL_REFUND : Visit.Kind.REFUND, Visit.LOOKING, false));
             // A second request races the first, under the same key or for the rest.
             if (random.nextBoolean()) {
-                looks.add(new Visit.Look(Visit.Kind.REFUND, LOOKING, true));
+                looks.add(new Visit.Look(Visit.Kind.REFUND, Visit.LOOKING, true));
             }
         }
         // A workload without these draws no number, so its visits stay as they were.
         if (workload.shippedShare() > 0 && random.nextDouble() < workload.shippedShare()) {
             for (int report = random.nextInt(1, 4); report > 0; report--) {
-                looks.add(new Visit.Look(Visit.Kind.SHIPMENT, LOOKING, report > 1));
+                looks.add(new Visit.Look(Visit.Kind.SHIPMENT, Visit.LOOKING, report > 1));
             }
         }
         if (workload.erasedShare() > 0 && random.nextDouble() < workload.erasedShare()) {
-            looks.add(new Visit.Look(Visit.Kind.ERASE, LOOKING, false));
+            looks.add(new Visit.Look(Visit.Kind.ERASE, Visit.LOOKING, false));
         }
         return looks;
     }
 
     private static Duration sometime(UniformRandomProvider random) {
-        return Duration.ofMillis(random.nextLong(1, LOOKING.toMillis()));
+        return Duration.ofMillis(random.nextLong(1, Visit.LOOKING.toMillis()));
     }
 }

@@ -9,10 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import larkspur.load.v1.Exchange;
-import larkspur.testkit.KnownFailure;
 import larkspur.verify.evidence.Outcome;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small form of the scenario {@code mixed} in bench/stress, where floods and a crowd leave the nodes short of CPU. */
 class CrowdTest {
@@ -39,7 +37,6 @@ class CrowdTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An overloaded node turns orders away unread", withExceptions = KnownFailure.class)
     void aCrowdThatAllComesBackGetsDecisions() {
         overload();
         Map<String, Exchange.Builder> waiting = newOrders(200);
@@ -48,8 +45,7 @@ class CrowdTest {
             send(waiting, answer -> Outcome.of(answer) != Outcome.UNKNOWN);
         }
 
-        assertThat(waiting).hasSizeLessThan(200);
-        KnownFailure.of(() -> assertThat(waiting.keySet()).isEmpty());
+        assertThat(waiting.keySet()).isEmpty();
     }
 
     private void overload() {

@@ -13,7 +13,7 @@ public record Origin(Kind kind, Intent intent, Place request) {
         ACCEPTED,
         /** A try went unanswered, and this order has its contents. */
         RESOLVED,
-        /** It has the contents of a request that was only ever refused or invalid. */
+        /** It has the contents of a request that was only ever refused, invalid or not executed. */
         PHANTOM,
         /** It has the contents of an intent that another order already answers. */
         SECOND

@@ -7,8 +7,8 @@ public enum Outcome {
     ACCEPTED,
     /** No order exists under the key. */
     REFUSED,
-    /** This try made no order. */
-    INVALID,
+    /** This try made no order, because it was turned down or said to have done nothing. */
+    NO_EFFECT,
     /** It may have made one, or may yet. */
     UNKNOWN;
 
@@ -22,6 +22,6 @@ public enum Outcome {
                         || placing.getProblem().equals("storage_full"))) {
             return REFUSED;
         }
-        return status / 100 == 4 ? INVALID : UNKNOWN;
+        return status / 100 == 4 || placing.getNotExecuted() ? NO_EFFECT : UNKNOWN;
     }
 }

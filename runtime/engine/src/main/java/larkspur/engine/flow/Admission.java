@@ -5,36 +5,47 @@ import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 
 /**
- * Decides whether a node takes new work. A saturated node first takes a reserve of a few seconds' work, since most stalls end by
- * themselves, and a short queue costs a shopper far less than being sent away.
+ * Decides whether a node takes new work. A loop that lags first goes on at its former rate and takes a reserve on top, since most
+ * stalls end by themselves, and a short queue costs a shopper far less than being sent away.
  *
- * <p>Then a spell of shedding begins, and lasts until a second has passed without a refusal. In a spell the node takes its recent rate
- * times its headroom, so it sheds in proportion to its overload. It always takes a floor: a node that is late with so little to do is
- * slow for some other reason, which refusing would not cure.
+ * <p>Then a spell of shedding begins, and lasts until a second has passed without a refusal. In a spell the node keeps to a limit,
+ * which moves slowly, because an order goes on costing CPU for seconds after it is taken. A queue brakes at once, and is forgotten
+ * as soon as it has gone. The node always takes a floor: one that is late with so little to do is slow for some other reason, which
+ * refusing would not cure. See journal/steady-admission.md.
  */
 public final class Admission {
-    /** As long as a refused shopper may be told to wait, so a shorter spell of saturation is better waited out. */
-    private static final double RESERVE_SECONDS = 3;
+    /** As long as a refused shopper may be told to wait, so a shorter lag is better waited out. */
+    private static final long LONGEST_LAG_NANOS = 3_000_000_000L;
 
-    /** At the floor's rate, which makes three seconds of a sale. When one begins, a node has a low recent rate and is at its slowest. */
-    private static final double LEAST_RESERVE_SECONDS = 20;
+    /** At the floor's rate, which makes a second of a sale. When one begins, a node has a low former rate and is at its slowest. */
+    private static final double RESERVE_SECONDS = 8;
 
-    /** Longer than the load's own memory, since most of an order's cost comes up to a second after it is taken. */
-    private static final double MEMORY_SECONDS = 1;
+    /** A part of an order's cost comes at once, and shows in the load within this time. */
+    private static final double RECENT_SECONDS = 0.5;
 
-    /** At a low rate the load is mostly not that of orders, and says little of how many more would fit. */
-    private static final double MOST_HEADROOM = 2;
+    /** The rest comes with its calls and reads. */
+    private static final double LASTING_SECONDS = 2;
+
+    private static final double PART_AT_ONCE = 0.4;
+
+    /** The limit follows what fits within about these times. The brake covers for a limit that is too high. */
+    private static final double RISE_SECONDS = 0.5;
+
+    private static final double FALL_SECONDS = 2;
+
+    /** Even an idle loop is this busy for all that the limit knows, or one quiet moment would lift it without bound. */
+    private static final double LEAST_BUSY = 0.2;
+
+    /** The brake begins when the loop has not slept for the first of these times, and leaves only the floor at the second. */
+    private static final double BRAKE_FROM_NANOS = 60e6;
+
+    private static final double FULL_BRAKE_NANOS = 200e6;
 
     /** The orders of a stall arrive together. With less, each stall would turn some away from a node that has room. */
     private static final double BURST_SECONDS = 0.25;
 
     /** Several ticks, in each of which a batch of orders arrives. */
-    private static final double OVERDRAFT_SECONDS = 0.05;
-
-    private static final double LEAST_OVERDRAFT = 10;
-
-    /** Ten seconds' worth under heavy overload, in a megabyte. A prime, so that similar keys spread. */
-    private static final int REFUSALS_REMEMBERED = 262_139;
+    private static final double OVERDRAFT_SECONDS = 0.1;
 
     private static final long PEACE_NANOS = 1_000_000_000;
 
@@ -44,9 +55,12 @@ public final class Admission {
     private final Loop loop;
     private final LoadMonitor load;
     private final int floorPerSecond;
-    private double takenPerSecond;
+    private final Precedence precedence = new Precedence();
+    private double recentPerSecond;
+    private double lastingPerSecond;
     private double refusedPerSecond;
-    private int[] refusedKeys = {};
+    private double limitPerSecond;
+    private double overdraft;
     private double reserve;
     private double credit = Double.POSITIVE_INFINITY;
     private long countedAt;
@@ -59,7 +73,7 @@ public final class Admission {
         this.loop = loop;
         this.load = loop.load();
         this.floorPerSecond = floorPerSecond;
-        this.reserve = LEAST_RESERVE_SECONDS * floorPerSecond;
+        this.reserve = RESERVE_SECONDS * floorPerSecond;
         this.countedAt = loop.nanoTime();
     }
 
@@ -76,21 +90,17 @@ public final class Admission {
         peaceAt = countedAt + COLD_NANOS;
     }
 
-    /** Whether new work may be taken. False is recorded as a refusal. */
+    /** Whether anybody's new work may be taken. False is recorded as a refusal. */
     public boolean hasRoom() {
         accrue(loop.recentNanos());
+        precedence.beginNext();
         return admitsIf(credit > 0);
     }
 
-    /** Ask this after {@link #hasRoom} has said no. Work that has been turned away before may overdraw the credit, so it goes ahead of newcomers. */
-    public boolean makesRoomFor(int keyHash) {
-        if (refusedKeys.length == 0) {
-            refusedKeys = new int[REFUSALS_REMEMBERED];
-        }
-        int place = Math.floorMod(keyHash, refusedKeys.length);
-        boolean room = refusedKeys[place] == keyHash && credit > -overdraft();
-        refusedKeys[place] = keyHash;
-        refusedPerSecond -= room ? 1 / MEMORY_SECONDS : 0;
+    /** Ask this after {@link #hasRoom} has said no. Work that has {@link Precedence} may overdraw the credit. */
+    public boolean makesRoomFor(int bucket, int keyHash) {
+        boolean room = precedence.admits(bucket, keyHash, -credit / overdraft, countedAt);
+        refusedPerSecond -= room ? 1 / RECENT_SECONDS : 0;
         return room;
     }
 
@@ -98,7 +108,9 @@ public final class Admission {
     public void take() {
         credit--;
         reserve--;
-        takenPerSecond += 1 / MEMORY_SECONDS;
+        precedence.taken();
+        recentPerSecond += 1 / RECENT_SECONDS;
+        lastingPerSecond += 1 / LASTING_SECONDS;
     }
 
     /** For how long most work has been turned away. While most is taken, those who come back soon add little to the load. */
@@ -106,14 +118,10 @@ public final class Admission {
         return inSpell ? Duration.ofNanos(refusedAt - spellBeganAt) : Duration.ZERO;
     }
 
-    private double overdraft() {
-        return Math.max(LEAST_OVERDRAFT, takenPerSecond * OVERDRAFT_SECONDS);
-    }
-
     private boolean admitsIf(boolean room) {
         if (!room) {
-            refusedPerSecond += 1 / MEMORY_SECONDS;
-            if (!inSpell || refusedPerSecond < takenPerSecond) {
+            refusedPerSecond += 1 / RECENT_SECONDS;
+            if (!inSpell || refusedPerSecond < recentPerSecond) {
                 inSpell = true;
                 spellBeganAt = countedAt;
             }
@@ -127,20 +135,40 @@ public final class Admission {
         double seconds = (now - countedAt) / 1e9;
         countedAt = now;
         inSpell &= now - peaceAt < 0;
-        double fading = 1 + seconds / MEMORY_SECONDS;
-        takenPerSecond /= fading;
-        refusedPerSecond /= fading;
-        if (!load.isSaturated()) {
-            // A surge drains it before the saturation shows.
-            double full = Math.max(LEAST_RESERVE_SECONDS * floorPerSecond, RESERVE_SECONDS * takenPerSecond);
-            reserve = Math.clamp(reserve + (floorPerSecond + MOST_HEADROOM * takenPerSecond) * seconds, 0, full);
+        recentPerSecond /= 1 + seconds / RECENT_SECONDS;
+        refusedPerSecond /= 1 + seconds / RECENT_SECONDS;
+        lastingPerSecond /= 1 + seconds / LASTING_SECONDS;
+        long awakeNanos = load.awakeNanos(now);
+        boolean lags = awakeNanos > BRAKE_FROM_NANOS;
+        if (!lags) {
+            // A surge drains it before the lag shows.
+            double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;
+            reserve = Math.clamp(reserve + refill, 0, RESERVE_SECONDS * floorPerSecond);
+        } else if (awakeNanos < LONGEST_LAG_NANOS) {
+            reserve += limitPerSecond * seconds;
         }
-        if (!inSpell && (reserve > 0 || !load.isSaturated())) {
+        if (!inSpell && (reserve > 0 || !lags)) {
+            limitPerSecond = lags ? limitPerSecond : costingPerSecond();
             credit = Double.POSITIVE_INFINITY;
             return;
         }
-        double headroom = Math.min(MOST_HEADROOM, load.headroom(LoadMonitor.Priority.NEW_ORDERS));
-        double allowed = Math.max(floorPerSecond, headroom * takenPerSecond);
-        credit = Math.min(credit + allowed * seconds, allowed * BURST_SECONDS);
+        followWhatFits(seconds);
+        double unbraked = Math.clamp((FULL_BRAKE_NANOS - awakeNanos) / (FULL_BRAKE_NANOS - BRAKE_FROM_NANOS), 0, 1);
+        double allowed = Math.max(floorPerSecond, unbraked * limitPerSecond);
+        overdraft = allowed * OVERDRAFT_SECONDS;
+        credit = Math.clamp(credit + allowed * seconds, -overdraft - 1, allowed * BURST_SECONDS);
+        precedence.allow(allowed * seconds);
+    }
+
+    /** The steady rate of orders that would load the loop as it is loaded now. */
+    private double costingPerSecond() {
+        return PART_AT_ONCE * recentPerSecond + (1 - PART_AT_ONCE) * lastingPerSecond;
+    }
+
+    /** It puts all of the load down to orders, so it nears the capacity from below. */
+    private void followWhatFits(double seconds) {
+        double fits = costingPerSecond() / Math.max(LEAST_BUSY, load.busyShare());
+        double within = fits > limitPerSecond ? RISE_SECONDS : FALL_SECONDS;
+        limitPerSecond += (fits - limitPerSecond) * seconds / (within + seconds);
     }
 }

@@ -26,6 +26,9 @@ public interface Asker<R> {
     /** Another node leads the shard, and its reply is about to be given. */
     default void forwardedTo(int leader) {}
 
+    /** The request certainly took no effect, and never will. Its failure is about to be given. */
+    default void tookNoEffect() {}
+
     void answered(R reply);
 
     void failed(Requests.Failure failure);

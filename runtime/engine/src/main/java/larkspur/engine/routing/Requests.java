@@ -52,7 +52,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** Bounds a node's requests that wait for a change, both sent and served. They have a bound of their own, so that they crowd out no order. */
     public static final int MOST_WAITING = 100_000;
 
-    /** Why a request has no reply. It may have had its effect all the same. */
+    /** Why a request has no reply. It may have had its effect all the same, unless the asker has heard {@link Asker#tookNoEffect}. */
     public enum Failure {
         OVERLOADED,
         UNAVAILABLE,
@@ -101,12 +101,20 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     public void ask(int shard, Q request, Duration wait, Asker<R> asker) {
+        ask(shard, request, wait, asker, true);
+    }
+
+    /** @param isFirst no copy of the request has gone to another shard */
+    private void ask(int shard, Q request, Duration wait, Asker<R> asker, boolean isFirst) {
         if (wait.isZero() ? hurriedCount >= MOST_HURRIED : waitingCount >= MOST_WAITING) {
+            if (isFirst) {
+                asker.tookNoEffect();
+            }
             asker.failed(Failure.OVERLOADED);
             return;
         }
         Route route = routes.computeIfAbsent(shard, Route::new);
-        route.add(new Pending(route, request, wait, asker));
+        route.add(new Pending(route, request, wait, asker, isFirst));
         if (!sweeping) {
             sweeping = true;
             sweepLater();
@@ -128,8 +136,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     /** See {@link Admission#makesRoomFor}. */
-    public boolean makesRoomFor(int keyHash) {
-        return admission.makesRoomFor(keyHash);
+    public boolean makesRoomFor(int bucket, int keyHash) {
+        return admission.makesRoomFor(bucket, keyHash);
     }
 
     /** See {@link LoadMonitor#recentPause}. */
@@ -369,11 +377,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         /** A guess at the leader has term 0, which is not enough for a write. */
         private int latestTerm = 1;
 
+        /** Answers don't say which copy they are to, so after a second one none shows that the request took no effect. */
+        private int copiesSent;
+
         private boolean mayHaveBeenServed;
         private boolean wasForwarded;
         private boolean finished;
 
-        Pending(Route route, Q request, Duration wait, Asker<R> asker) {
+        Pending(Route route, Q request, Duration wait, Asker<R> asker, boolean isFirst) {
+            this.copiesSent = isFirst ? 0 : 1;
             this.route = route;
             this.asker = asker;
             this.request = request;
@@ -432,6 +444,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             latestTerm = term;
             mayHaveBeenServed = true;
+            copiesSent++;
             long waitNanos = waitUntilNanos == 0 || stopping ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime());
             if (route.leader.node() == world.node() && (!writes || leads(route.store, term))) {
                 server.serve(route.store, request, term, waitNanos, this);
@@ -484,7 +497,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                     }
                 }
                 case NOT_OWNER -> askOwner();
-                case OVERLOADED -> fail(Failure.OVERLOADED);
+                case OVERLOADED -> fail(Failure.OVERLOADED, copiesSent == 1 && service.isSheddable(request));
                 case CLOSED -> fail(Failure.CLOSED);
                 case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
             }
@@ -500,12 +513,20 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                         owner,
                         request,
                         Duration.ofNanos(waitUntilNanos == 0 ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime())),
-                        asker);
+                        asker,
+                        false);
             }
         }
 
         void fail(Failure failure) {
+            fail(failure, copiesSent == 0);
+        }
+
+        private void fail(Failure failure, boolean tookNoEffect) {
             if (finish()) {
+                if (tookNoEffect) {
+                    asker.tookNoEffect();
+                }
                 asker.failed(failure);
             }
         }
