@@ -17,6 +17,9 @@ public final class Admission {
     /** As long as a refused shopper may be told to wait, so a shorter lag is better waited out. */
     private static final long LONGEST_LAG_NANOS = 3_000_000_000L;
 
+    /** A loop that was this busy before it lagged has met its capacity, and not a stall. It gets only the reserve. */
+    private static final double FULL = 0.9;
+
     /** At the floor's rate, which makes a second of a sale. When one begins, a node has a low former rate and is at its slowest. */
     private static final double RESERVE_SECONDS = 8;
 
@@ -64,6 +67,7 @@ public final class Admission {
     private double reserve;
     private double credit = Double.POSITIVE_INFINITY;
     private long countedAt;
+    private boolean wasFull;
     private boolean inSpell;
     private long spellBeganAt;
     private long refusedAt;
@@ -144,7 +148,8 @@ public final class Admission {
             // A surge drains it before the lag shows.
             double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;
             reserve = Math.clamp(reserve + refill, 0, RESERVE_SECONDS * floorPerSecond);
-        } else if (awakeNanos < LONGEST_LAG_NANOS) {
+            wasFull = load.busyShare() > FULL;
+        } else if (awakeNanos < LONGEST_LAG_NANOS && !wasFull) {
             reserve += limitPerSecond * seconds;
         }
         if (!inSpell && (reserve > 0 || !lags)) {

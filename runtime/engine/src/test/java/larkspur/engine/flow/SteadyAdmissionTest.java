@@ -13,6 +13,7 @@ import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that can take 5,000 orders a second, of whose cost a part comes at once and the rest over the next seconds. */
 class SteadyAdmissionTest {
@@ -50,11 +51,12 @@ class SteadyAdmissionTest {
         assertThat(offer(3, 1000)).isEqualTo(3000);
     }
 
-    @Test
-    void aSurgeBuildsAQueueOfUnderHalfASecond() {
+    @ParameterizedTest
+    @ValueSource(ints = {6, 8, 20})
+    void aSurgeBuildsAQueueOfUnderHalfASecond(int eachMilli) {
         offer(3, 8000);
 
-        offer(20, 5000);
+        offer(eachMilli, 8000);
 
         assertThat(mostQueued).isLessThan(500 * CAPACITY_A_MILLI);
     }
