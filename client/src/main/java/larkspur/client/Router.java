@@ -169,7 +169,8 @@ public final class Router implements AutoCloseable {
                 } else if (response.status() / 100 != 2 && response.status() != HttpResponse.NOT_MODIFIED) {
                     JsonNode body = Problem.body(response);
                     problem = Problem.of(response, body);
-                    tookNoEffect = !problem.isFromProxy() && body.path("not_executed").asBoolean(false);
+                    tookNoEffect =
+                            !problem.isFromProxy() && body.path("not_executed").asBoolean(false);
                 }
                 // Time that the node was asked to take was not spent failing.
                 giveUpNanos += Math.min(loop.nanoTime() - sentNanos, sending.waiting.toNanos());

@@ -97,7 +97,13 @@ class OrderClientTest {
     @Test
     void aCallHasPlacedNothingOnlyIfNoneOfItsTriesTookEffect() {
         HttpResponse last = shed("application/problem+json").with("retry-after", "3600");
-        answer(shed("application/problem+json"), last, problem(503, "overloaded"), last, shed("application/json"), last);
+        answer(
+                shed("application/problem+json"),
+                last,
+                problem(503, "overloaded"),
+                last,
+                shed("application/json"),
+                last);
 
         assertThat(List.of(place(FIRST), place(FIRST), place(FIRST)))
                 .extracting(placement -> ((Placement.Undecided) placement).placedNothing())
@@ -113,7 +119,9 @@ class OrderClientTest {
 
     @Test
     void aCallGoesOnUntilItsTimeIsUp() {
-        cluster.answer = _ -> cluster.seen.size() <= 6 ? shed("application/problem+json").with("retry-after", "1") : order(202, 1, "pending");
+        cluster.answer = _ -> cluster.seen.size() <= 6
+                ? shed("application/problem+json").with("retry-after", "1")
+                : order(202, 1, "pending");
 
         assertThat(place(FIRST)).isInstanceOf(Placement.Accepted.class);
     }

@@ -205,7 +205,8 @@ public final class HttpApi implements HttpHandler {
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
         } catch (Guard.InDoubt doubt) {
-            work = () -> keyWait.hold(call, Problem.unavailable(doubt.reason).notExecuted(), () -> handle(exchange, call));
+            work = () ->
+                    keyWait.hold(call, Problem.unavailable(doubt.reason).notExecuted(), () -> handle(exchange, call));
         } catch (Problem problem) {
             work = () -> call.fail(problem);
         } catch (RuntimeException bug) {

@@ -46,6 +46,7 @@ final class LateWrites {
     }
 
     private static void drop(Call call) {
-        call.fail(Problem.unavailable("The node stood still, and the request may be too old. Send it again.").notExecuted());
+        call.fail(Problem.unavailable("The node stood still, and the request may be too old. Send it again.")
+                .notExecuted());
     }
 }

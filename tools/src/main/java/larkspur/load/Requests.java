@@ -66,13 +66,15 @@ public final class Requests {
 
     public static void addAnswer(HttpClient.Result result, Exchange.Builder exchange) {
         switch (result) {
-            case HttpClient.NotSent(String cause) -> exchange.setFailure("not sent: " + cause).setNotExecuted(true);
+            case HttpClient.NotSent(String cause) ->
+                exchange.setFailure("not sent: " + cause).setNotExecuted(true);
             case HttpClient.InDoubt(String cause) -> exchange.setFailure(cause);
             case HttpResponse response -> {
                 try {
                     addBody(response, exchange);
                     if (exchange.getProblem().isEmpty()) {
-                        exchange.setPauseSeconds((int) Problem.retryAfter(response).toSeconds());
+                        exchange.setPauseSeconds(
+                                (int) Problem.retryAfter(response).toSeconds());
                     }
                     exchange.setHttpStatus(response.status())
                             .setReplayed("true".equals(response.headers().get("idempotent-replayed")));

@@ -20,7 +20,6 @@ import org.apache.commons.rng.sampling.distribution.SharedStateDiscreteSampler;
 /** Draws a workload's shoppers. Each depends only on the seed and its number, so any thread can draw any of them. */
 final class Visits {
     /** When the last look comes. Nearly every order of flash is final by then, and needs no read after the run. */
-
     static final String UNDELIVERABLE = "00000";
 
     /** At the latencies of flash, a cancellation within this time can meet any step's call, or come too late. */

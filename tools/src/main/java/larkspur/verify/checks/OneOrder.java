@@ -69,7 +69,11 @@ final class OneOrder {
         String key = origin.intent().key();
         switch (origin.kind()) {
             case PHANTOM ->
-                findings.flag(P18, order, "it has the contents of key " + key + ", of which each try was refused, invalid or said not to be executed");
+                findings.flag(
+                        P18,
+                        order,
+                        "it has the contents of key " + key
+                                + ", of which each try was refused, invalid or said not to be executed");
             case SECOND ->
                 findings.flag(P18, order, "it has the contents of key " + key + ", which already has another order");
             case ACCEPTED, RESOLVED -> {}

@@ -130,7 +130,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             return true;
         }
         boolean room = !backpressure.isBackedUp()
-                && (admission.hasRoom() || admission.makesRoomFor(service.bucketOf(request), service.keyHashOf(request)));
+                && (admission.hasRoom()
+                        || admission.makesRoomFor(service.bucketOf(request), service.keyHashOf(request)));
         if (room) {
             admission.take();
         }
