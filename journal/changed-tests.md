@@ -773,3 +773,8 @@ The plant only hides the marks, which lets an old copy get further than it could
 ### The founding of a shard
 
 - `HeardLeases` no longer counts a twin as exposed if its copy lacks the group's first write, and no provider had heard that group when the twin started. The twin is then [as much the cluster as the other](lease.md#a-new-cluster). Every other twin is judged as before.
+
+### Spikes and starts
+
+- `CrowdTest.aCrowdThatAllComesBackGetsDecisions` was expected to fail. It passes because a shed try now says that it did nothing, which the judge holds it to. No more orders are accepted than before.
+- `PlacingTest` expects a `Retry-After` of at most 9 s where it had 15, and `not_executed`.

@@ -24,7 +24,7 @@ Before a spell, a loop that lags goes on at its *former* rate for up to 3 s, plu
 | A limit that goes by delay, as CoDel does | The tester saw it fall to its floor under stolen CPU: 1,100 to 1,300 orders a second against 4,100 |
 | A limit that creeps toward a loop that is 92% busy | The tester's prototype gained 20%. It shed in a hiccup, took 70% of the model's capacity, and failed five of the seven tests in `AdmissionTest` |
 | This rule, with the 3 s of patience for any lag | On a real node that was offered 10% too much, the queue crept up to 950 ms before the first shed. A loop that was over 90% busy before it lagged now gets only the reserve |
-| **This rule** | It passes those seven tests unchanged. `SteadyAdmissionTest` adds a model with deferred cost. [The runs](spikes-measured.md) are on real nodes |
+| **This rule** | It passes those seven tests unchanged. `SteadyAdmissionTest` adds a model with deferred cost. |
 
 ## Who gets in
 

@@ -55,6 +55,11 @@ class BrokenPromisesTest {
                 breaks("a read denies it", happy().readFails(50, 404), P2, P7),
                 breaks("a read admits its loss", happy().readFails(50, 503, "order_unknown"), P2, P7),
                 breaks("only a ledger has it", new Story().timeout(0).did(100, "authorize"), P2),
+                breaks(
+                        "a try that did nothing has an effect",
+                        new Story().shed(0).did(100, "authorize"),
+                        P2,
+                        P18),
                 breaks("an effect of nobody's", new Story().did(100, "authorize"), P2, P18));
     }
 

@@ -151,6 +151,13 @@ final class Story {
         return add(exchange(at, status).setPlace(request.setKey(key)).setProblem(problem));
     }
 
+    Story shed(long at) {
+        return add(exchange(at, 503)
+                .setPlace(request.setKey(key))
+                .setProblem("overloaded")
+                .setNotExecuted(true));
+    }
+
     Story timeout(long at) {
         return answer(at, 0, "");
     }
