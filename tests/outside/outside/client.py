@@ -163,7 +163,7 @@ class Client:
             reply = await self._nodes[node].send(method, path, headers, body, start + 3 - time.time())
         end = time.time()
         if kind == "refund" and reply.status == 202:
-            facts["refund"] = Refund(**reply.json())
+            facts["refund"] = Refund.of(reply.json())
         views = [View.of(reply.json())] if reply.status in (200, 202) and kind != "refund" else []
         facts["replayed"] = reply.headers.get("idempotent-replayed") == "true"
         call = Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts)

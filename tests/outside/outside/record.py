@@ -69,6 +69,10 @@ class Refund(NamedTuple):
     amount: int
     status: str
 
+    @classmethod
+    def of(cls, refund: dict[str, Any]) -> Self:
+        return cls(*(refund[name] for name in cls._fields))
+
 
 class View(NamedTuple):
     """An order as one answer showed it."""
@@ -101,7 +105,7 @@ class View(NamedTuple):
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
         intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
-        refunds = tuple(Refund(**refund) for refund in order["refunds"])
+        refunds = tuple(map(Refund.of, order["refunds"]))
         order = order | {"intent": intent, "digest": digest(order), "refunds": refunds}
         order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
         order["erased"] = bool(order["lines"]) and not order["ship_to"]

@@ -46,6 +46,15 @@ final class ExportCommand implements Callable<Integer> {
     private String before = "";
 
     @Option(
+            names = "--changed-from",
+            paramLabel = "TIME",
+            description = "Only orders that were accepted, took a step, were refunded or got a shipment from then on.")
+    private String changedFrom = "";
+
+    @Option(names = "--changed-before", paramLabel = "TIME", description = "The end of that span (default: none).")
+    private String changedBefore = "";
+
+    @Option(
             names = "--cursor",
             paramLabel = "CURSOR",
             description = "Go on from where an export of the same span has failed.")
@@ -94,8 +103,13 @@ final class ExportCommand implements Callable<Integer> {
 
     private String nextPage(Api api) throws InterruptedException {
         try {
-            return api.getText("/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s"
-                    .formatted(Urls.segment(from), Urls.segment(before), Urls.segment(cursor)));
+            // A node of 0.5.0 refuses a parameter that it doesn't know, even an empty one.
+            String changed = (changedFrom + changedBefore).isEmpty()
+                    ? ""
+                    : "&changed_from=%s&changed_before=%s"
+                            .formatted(Urls.segment(changedFrom), Urls.segment(changedBefore));
+            return api.getText("/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s%s"
+                    .formatted(Urls.segment(from), Urls.segment(before), Urls.segment(cursor), changed));
         } catch (Failure e) {
             throw cursor.isEmpty()
                     ? e

@@ -84,7 +84,8 @@ class ErasureIT {
             String parcel = "{\"carrier\":\"DHL\",\"tracking_number\":\"JD01\"}";
             JsonNode shipped =
                     Storefront.body(storefront.post(Storefront.path(bobs) + "/shipments", "parcel", parcel), 202);
-            assertThat(shipped.path("shipments").toString()).isEqualTo("[" + parcel + "]");
+            assertThat(shipped.path("shipments").toString().replaceFirst(",\"added_at\":\"[^\"]+\"", ""))
+                    .isEqualTo("[" + parcel + "]");
 
             List.of(0, 1, 2).forEach(cluster::kill);
             cluster.run("up").succeeded();

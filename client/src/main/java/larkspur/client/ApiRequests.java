@@ -48,17 +48,20 @@ public final class ApiRequests {
     /** With no amount, it asks for all that is left. */
     public HttpRequest refund(String customer, String id, String key, OptionalLong amount) {
         String json = amount.isPresent() ? "{\"amount\":" + amount.getAsLong() + "}" : "{}";
-        return HttpRequest.post(
-                order(customer, id) + "/refunds",
-                posting.with("idempotency-key", keyHeader(key)),
-                json.getBytes(UTF_8));
+        return change(customer, id, "/refunds", key, json.getBytes(UTF_8));
+    }
+
+    public HttpRequest refund(String customer, String id, String key, NewRefund refund) {
+        return change(customer, id, "/refunds", key, OrderClient.JSON.writeValueAsBytes(refund));
     }
 
     public HttpRequest addShipment(String customer, String id, String key, Shipment shipment) {
-        return HttpRequest.post(
-                order(customer, id) + "/shipments",
-                posting.with("idempotency-key", keyHeader(key)),
-                OrderClient.JSON.writeValueAsBytes(shipment));
+        Shipment asked = new Shipment(shipment.carrier(), shipment.trackingNumber(), shipment.lines(), null);
+        return change(customer, id, "/shipments", key, OrderClient.JSON.writeValueAsBytes(asked));
+    }
+
+    private HttpRequest change(String customer, String id, String path, String key, byte[] json) {
+        return HttpRequest.post(order(customer, id) + path, posting.with("idempotency-key", keyHeader(key)), json);
     }
 
     /** It needs the operator's key in place of the storefront's. */

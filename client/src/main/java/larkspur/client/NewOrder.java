@@ -15,23 +15,39 @@ public record NewOrder(
         @Nullable String paymentToken,
         Address shipTo,
         List<Adjustment> adjustments,
-        Map<String, String> metadata) {
+        Map<String, String> metadata,
+        List<Claim> claims) {
     public NewOrder {
         lines = List.copyOf(lines);
         adjustments = List.copyOf(adjustments);
         metadata = Map.copyOf(metadata);
+        claims = List.copyOf(claims);
     }
 
     public NewOrder(List<Line> lines, String currency, @Nullable String paymentToken, Address shipTo) {
         this(lines, currency, paymentToken, shipTo, List.of(), Map.of());
     }
 
+    public NewOrder(
+            List<Line> lines,
+            String currency,
+            @Nullable String paymentToken,
+            Address shipTo,
+            List<Adjustment> adjustments,
+            Map<String, String> metadata) {
+        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of());
+    }
+
     public NewOrder withAdjustments(Adjustment... all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, List.of(all), metadata);
+        return new NewOrder(lines, currency, paymentToken, shipTo, List.of(all), metadata, claims);
     }
 
     public NewOrder withMetadata(Map<String, String> all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, all);
+        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, all, claims);
+    }
+
+    public NewOrder withClaims(Claim... all) {
+        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(all));
     }
 
     /** Leaves out the payment token. */

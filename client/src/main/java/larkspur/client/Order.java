@@ -1,5 +1,6 @@
 package larkspur.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public record Order(
         Charge charge,
         @Nullable String paymentReference,
         @Nullable String declineCode,
+        @JsonProperty("short") List<ShortLine> shortLines,
         @Nullable String trackingNumber,
         boolean awaitsDispatch,
         long total,
@@ -75,6 +77,9 @@ public record Order(
      */
     public record PendingChange(
             String kind, @Nullable String refund, @Nullable Shipment shipment) {}
+
+    /** A line of a rejected order, with the units that the warehouse had for it. */
+    public record ShortLine(int line, int available) {}
 
     /** Something that happened to the order. */
     public record Entry(Step step, String outcome, Instant at) {}

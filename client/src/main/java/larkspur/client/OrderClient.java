@@ -107,6 +107,12 @@ public final class OrderClient implements AutoCloseable {
         return refund(customer, id, key, OptionalLong.of(amount));
     }
 
+    /** Likewise, for a refund that names its lines or its reason. */
+    public Change<Refund> refund(String customer, String id, String key, NewRefund refund) {
+        return change(
+                call(customer, requests.refund(customer, id, key, refund)), Refund.class, "Can't refund the order");
+    }
+
     /** Likewise, for all that has not been refunded yet. */
     public Change<Refund> refundRest(String customer, String id, String key) {
         return refund(customer, id, key, OptionalLong.empty());

@@ -12,9 +12,9 @@ public sealed interface Placement {
     record Accepted(Order order, boolean repeated) implements Placement {}
 
     /**
-     * The shop is full, and no order exists under the key.
+     * The shop is full or the customer has reached a limit, and no order exists under the key.
      *
-     * @param code {@code backlog_full} or {@code storage_full}
+     * @param code {@code backlog_full}, {@code storage_full} or {@code limit_reached}
      */
     record Refused(String code, Duration retryAfter) implements Placement {}
 

@@ -23,7 +23,8 @@ public record Problem(int status, String code, String detail, String field, Dura
             invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_cancellable
             not_dismissible capture_not_failed stale_token unsafe too_large tls_required unsupported_media_type key_reused
             key_expired not_charged refund_too_large too_many_refunds not_confirmed too_many_shipments not_erasable
-            internal_error backlog_full storage_full overloaded unavailable order_unknown unseen_dead_letter""".split("\\s"));
+            internal_error backlog_full storage_full overloaded unavailable order_unknown unseen_dead_letter
+            limit_reached no_such_line too_many_units""".split("\\s"));
 
     private static final Pattern SECONDS = Pattern.compile("\\d{1,6}");
 
@@ -66,7 +67,9 @@ public record Problem(int status, String code, String detail, String field, Dura
 
     /** No order exists under the key. */
     public boolean refused() {
-        return status == 503 && (code.equals("backlog_full") || code.equals("storage_full"));
+        return status == 503
+                ? code.equals("backlog_full") || code.equals("storage_full")
+                : code.equals("limit_reached");
     }
 
     /**

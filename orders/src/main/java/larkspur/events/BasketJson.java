@@ -4,6 +4,7 @@ import static larkspur.events.JsonBuffer.fragment;
 
 import com.google.protobuf.ByteString;
 import larkspur.events.PackedBasket.Text;
+import larkspur.events.v1.Checkout;
 
 /** Writes the parts of an encoded basket as JSON, in the one form that customers, providers and the feed all see. For one thread. */
 public final class BasketJson {
@@ -13,6 +14,8 @@ public final class BasketJson {
     private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
     private static final byte[] METADATA = fragment(",'metadata':");
     private static final byte[] ADJUSTMENTS = fragment(",'adjustments':");
+    private static final byte[] INTERACTIVE = fragment(",'interactive':true");
+    private static final byte[] RETURN_URL = fragment(",'return_url':");
 
     /** An optional part is left out rather than null, so that the address equals the one that was sent. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -94,6 +97,17 @@ public final class BasketJson {
     /** See {@link #adjustmentsField}. */
     public void metadataField() {
         field(METADATA, Text.METADATA);
+    }
+
+    /** What tells payment's provider that the shopper is there, or nothing. */
+    public void interactiveFields() {
+        Checkout checkout = basket.checkout();
+        if (checkout != null) {
+            json.raw(INTERACTIVE);
+            if (!checkout.getReturnUrl().isEmpty()) {
+                json.raw(RETURN_URL).string(checkout.getReturnUrl());
+            }
+        }
     }
 
     private void field(byte[] name, Text value) {

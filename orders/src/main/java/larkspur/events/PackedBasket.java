@@ -8,11 +8,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
+import larkspur.events.v1.Checkout;
+import larkspur.events.v1.Claim;
+import larkspur.events.v1.Claims;
 import larkspur.events.v1.Line;
 import larkspur.spi.Bytes;
 import larkspur.spi.UnreadableException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one reader of an encoded {@link Basket}. It only finds where each value lies, since reads, calls and the feed just copy them into
@@ -37,7 +42,9 @@ public final class PackedBasket {
         PHONE(Address.PHONE_FIELD_NUMBER),
         EMAIL(Address.EMAIL_FIELD_NUMBER),
         ADJUSTMENTS(LAST_OF_ADDRESS + 1),
-        METADATA(LAST_OF_ADDRESS + 2);
+        METADATA(LAST_OF_ADDRESS + 2),
+        CHECKOUT(LAST_OF_ADDRESS + 3),
+        CLAIMS(LAST_OF_ADDRESS + 4);
 
         private final int slot;
 
@@ -52,6 +59,8 @@ public final class PackedBasket {
     private static final int SHIP_TO = Basket.SHIP_TO_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int ADJUSTMENTS = Basket.ADJUSTMENTS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int METADATA = Basket.METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int CHECKOUT = Basket.CHECKOUT_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int CLAIMS = Basket.CLAIMS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int SKU = Line.SKU_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int QUANTITY = Line.QUANTITY_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
     private static final int UNIT_PRICE = Line.UNIT_PRICE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
@@ -100,6 +109,7 @@ public final class PackedBasket {
     public static ByteString withoutAddress(ByteString encoded) {
         return Bytes.decode(Basket.parser(), encoded).toBuilder()
                 .clearShipTo()
+                .clearCheckout()
                 .build()
                 .toByteString();
     }
@@ -122,6 +132,8 @@ public final class PackedBasket {
                 case CURRENCY -> slots[Text.CURRENCY.slot] = value;
                 case ADJUSTMENTS -> slots[Text.ADJUSTMENTS.slot] = value;
                 case METADATA -> slots[Text.METADATA.slot] = value;
+                case CHECKOUT -> slots[Text.CHECKOUT.slot] = value;
+                case CLAIMS -> slots[Text.CLAIMS.slot] = value;
                 default -> {}
             }
         }
@@ -130,6 +142,21 @@ public final class PackedBasket {
 
     public boolean hasAddress() {
         return has(Text.NAME);
+    }
+
+    /** Null unless the order's shopper is there. */
+    public @Nullable Checkout checkout() {
+        return has(Text.CHECKOUT) ? Bytes.decode(Checkout.parser(), copyOf(Text.CHECKOUT)) : null;
+    }
+
+    public List<Claim> claims() {
+        return has(Text.CLAIMS)
+                ? Bytes.decode(Claims.parser(), copyOf(Text.CLAIMS)).getClaimsList()
+                : List.of();
+    }
+
+    private ByteString copyOf(Text text) {
+        return ByteString.copyFrom(bytes, offset(slots[text.slot]), length(slots[text.slot]));
     }
 
     public int lines() {
@@ -158,7 +185,7 @@ public final class PackedBasket {
         give(slots[firstSlot(line)], sink);
     }
 
-    long quantity(int line) {
+    public long quantity(int line) {
         return slots[firstSlot(line) + 1];
     }
 

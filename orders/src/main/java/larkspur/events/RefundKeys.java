@@ -2,12 +2,14 @@ package larkspur.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.events.v1.Refund;
+import larkspur.spi.Bytes;
 import larkspur.spi.Call;
 import larkspur.spi.CallKey;
 import larkspur.spi.UnreadableException;
@@ -56,12 +58,40 @@ public final class RefundKeys {
                 .orElseThrow(() -> new UnreadableException("a refund's call has a key that names no refund"));
     }
 
-    /** Any other verdict is that of the refund's note, and shows that the provider has stored it. */
-    public static Refund.Status statusAfter(Verdict verdict) {
-        if (Operation.Result.REFUNDED.isIn(verdict)) {
-            return Refund.Status.REFUNDED;
+    /** What a refund's note keeps for a restore, besides what its key spells. */
+    public static ByteString memoOf(Refund refund) {
+        return Refund.newBuilder()
+                .addAllLines(refund.getLinesList())
+                .setRequestedAt(refund.getRequestedAt())
+                .build()
+                .toByteString();
+    }
+
+    /** The refund as this verdict of its call or its note shows it. A note's verdict only shows that the provider has stored it. */
+    public static Refund after(Refund named, Verdict verdict) {
+        Refund.Builder refund = named.toBuilder().setStatus(Refund.Status.PENDING);
+        if (verdict.getReason().equals(Decision.REFUND.word())) {
+            refund.mergeFrom(Bytes.decode(Refund.parser(), verdict.getMemo()));
+        } else if (Operation.Result.REFUNDED.isIn(verdict)) {
+            refund.setStatus(Refund.Status.REFUNDED).setProviderReference(verdict.getReceipt());
+        } else if (Operation.Result.NOT_REFUNDED.isIn(verdict)) {
+            refund.setStatus(Refund.Status.FAILED);
         }
-        return Operation.Result.NOT_REFUNDED.isIn(verdict) ? Refund.Status.FAILED : Refund.Status.PENDING;
+        return refund.build();
+    }
+
+    /** A refund with what a later call has shown of it. */
+    public static Refund updated(Refund known, Refund later) {
+        Refund.Builder refund = known.toBuilder().setStatus(later.getStatus()).setParkedKey(later.getParkedKey());
+        if (known.getStatus() != later.getStatus()) {
+            refund.setSettledAt(later.getSettledAt());
+        }
+        if (known.getRequestedAt() == 0) {
+            refund.setRequestedAt(later.getRequestedAt()).clearLines().addAllLines(later.getLinesList());
+        }
+        return known.getProviderReference().isEmpty()
+                ? refund.setProviderReference(later.getProviderReference()).build()
+                : refund.build();
     }
 
     /** These calls, with the verdicts of the refunds that a bank has sent back put right. */

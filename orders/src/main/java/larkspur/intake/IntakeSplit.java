@@ -84,6 +84,7 @@ final class IntakeSplit {
         Stream.of(
                         Tables.ORDERS,
                         Tables.CLIENT_KEYS,
+                        Tables.CLAIMS,
                         Tables.SOUGHT_KEYS,
                         Tables.LATE_EVENTS,
                         Tables.WAITING_REFUNDS,

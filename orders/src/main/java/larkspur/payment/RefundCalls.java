@@ -30,9 +30,7 @@ final class RefundCalls implements SideCalls {
     @Override
     public void onVerdict(OrderWork work, Call call, Verdict verdict) {
         var _ = Operation.of(call).resultIn(verdict);
-        Refund.Status status = RefundKeys.statusAfter(verdict);
-        work.publish(new RefundAnswered(
-                RefundKeys.refundOf(call).toBuilder().setStatus(status).build(), ""));
+        work.publish(new RefundAnswered(RefundKeys.after(RefundKeys.refundOf(call), verdict), ""));
     }
 
     /** Even an invalid call doesn't fail its refund: the provider has no verdict of that, so a restored shard would pay it after all. */
@@ -50,7 +48,8 @@ final class RefundCalls implements SideCalls {
         int timeline = work.tx().timeline();
         if (refund.getStatus() == Refund.Status.WISHED) {
             CallRequest note = CallRequest.toNote(Decision.REFUND, ByteString.EMPTY, false)
-                    .withTotal(refund.getAmount(), wanted.currency());
+                    .withTotal(refund.getAmount(), wanted.currency())
+                    .withMemo(RefundKeys.memoOf(refund));
             return new Call(Operation.VOID, note, RefundKeys.ofNote(timeline, refund), work.replay(), false, 0);
         }
         boolean inDoubt = !refund.getParkedKey().isEmpty();

@@ -20,7 +20,8 @@ final class ShipmentNoteCalls implements SideCalls {
         reactions.on(ShipmentNoteWanted.class, (work, wanted) -> {
             // An old copy's confirmation may not stand, so both providers must vouch for it. A capture always does.
             CallRequest note = CallRequest.toNote(Decision.SHIPMENT, ByteString.EMPTY, !wanted.charged())
-                    .withTotal(wanted.total(), wanted.currency());
+                    .withTotal(wanted.total(), wanted.currency())
+                    .withMemo(wanted.memo());
             CallKey key = CallKey.firstOf(work.tx().timeline(), wanted.note());
             work.tx().call(work.subject(), new Call(Operation.UNBOOK, note, key, work.replay(), false, 0));
         });

@@ -208,7 +208,7 @@ record Replaying(OpenStep step) {
         awaitReversal(held, step.newCall(step.rules.effect().operation, authorization.renewing()));
     }
 
-    private void awaitReversal(@Nullable CallKey reversed, Call next) {
+    void awaitReversal(@Nullable CallKey reversed, Call next) {
         step.hold = step.hold.failingSince(0);
         step.enter(new Reversing(reversed, next, null, true));
         ReversalWaits.add(step, 0);

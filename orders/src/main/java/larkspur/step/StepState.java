@@ -68,7 +68,8 @@ record StepState(
                 case VOID, RELEASE, UNBOOK -> undo;
                 case CAPTURE -> capture;
                 case CHECK -> 0;
-                case REFUND, DISPATCH -> throw new IllegalArgumentException("each side call counts its own keys");
+                case REFUND, DISPATCH, RESUME ->
+                    throw new IllegalArgumentException("each side call counts its own keys");
             };
         }
 
@@ -80,7 +81,7 @@ record StepState(
                 case VOID, RELEASE, UNBOOK -> new Tries(forward, count, capture);
                 case CAPTURE -> new Tries(forward, undo, count);
                 case CHECK -> this;
-                case REFUND, DISPATCH -> this;
+                case REFUND, DISPATCH, RESUME -> this;
             };
         }
     }

@@ -69,7 +69,7 @@ public final class Stock implements StepRules {
     public Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now) {
         return switch (result) {
             case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
-            case OUT_OF_STOCK -> new Rejected(new OutOfStock());
+            case OUT_OF_STOCK -> new Rejected(new OutOfStock(verdict.getCode()));
             case RELEASED, NOTHING -> new Undone();
             default -> throw StepRules.foreign(result);
         };

@@ -78,7 +78,9 @@ class PackedBasketTest {
                         "+1 555 0100",
                         "",
                         "",
-                        "{}");
+                        "{}",
+                        "",
+                        "");
         assertThat(packed.currency()).isEqualTo("EUR");
         assertThat(PackedBasket.of(encoded).sumOfLines()).isEqualTo(total);
     }

@@ -84,8 +84,9 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget(), random);
-        SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget());
+        Features features = new Features(() -> cluster.settingsAccess().clusterVersion());
+        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget(), features, random);
+        SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget(), features);
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ShardEndpoints splits = new ShardEndpoints(cluster);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards, departure);
@@ -104,7 +105,16 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards)::erase),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),
-                get("/v1/orders", OPERATOR, searches::export, "accepted_from", "accepted_before", "limit", "cursor"),
+                get(
+                        "/v1/orders",
+                        OPERATOR,
+                        searches::export,
+                        "accepted_from",
+                        "accepted_before",
+                        "changed_from",
+                        "changed_before",
+                        "limit",
+                        "cursor"),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 import static larkspur.api.JsonInput.MAX_SAFE_INTEGER;
 
+import com.google.protobuf.MessageLite;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,17 +13,18 @@ import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.platform.Feature;
 
 /**
  * Checks a new order, and encodes its basket once and for all. Bodies that mean the same give the same bytes, in every release, so
  * intake can tell a repeat by comparing them. For one thread.
  */
 final class OrderInput {
-    private static final int MAX_LINES = 1000;
-    private static final int MAX_QUANTITY = 1_000_000;
+    static final int MAX_LINES = 1000;
+    static final int MAX_QUANTITY = 1_000_000;
 
-    private static final Shape ORDER =
-            Shape.requiring("lines", "currency", "ship_to").allowing("payment_token", "adjustments", "metadata");
+    private static final Shape ORDER = Shape.requiring("lines", "currency", "ship_to")
+            .allowing("payment_token", "adjustments", "metadata", "claims");
     private static final Shape LINE =
             Shape.requiring("sku", "quantity", "unit_price").allowing("metadata");
     private static final Shape ADDRESS = Shape.requiring("name", "line1", "city", "country")
@@ -35,6 +37,7 @@ final class OrderInput {
     /** Stands for any sum of lines that is too high. */
     private static final long TOO_HIGH = MAX_SAFE_INTEGER + 1;
 
+    private final Features features;
     private final MessageEncoder basket = new MessageEncoder();
     /** A line or the address. */
     private final MessageEncoder part = new MessageEncoder();
@@ -43,6 +46,10 @@ final class OrderInput {
     private long sumOfLines;
     private long quantity;
     private long unitPrice;
+
+    OrderInput(Features features) {
+        this.features = features;
+    }
 
     /** An order in a currency that is no longer in use is marked {@code repeat_only}. */
     PlaceOrder.Builder read(JsonInput in) {
@@ -64,6 +71,7 @@ final class OrderInput {
                 case "metadata" ->
                     basket.bytes(
                             Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
+                case "claims" -> optional(Feature.CLAIMS, field, Basket.CLAIMS_FIELD_NUMBER, ClaimsInput.read(in));
                 default -> throw new IllegalStateException(field);
             }
         });
@@ -72,6 +80,14 @@ final class OrderInput {
         }
         basket.bytes(Basket.CURRENCY_FIELD_NUMBER, currency.getBytes(UTF_8));
         return order.setBasket(basket.toByteString()).setRepeatOnly(!Currencies.isInUse(currency));
+    }
+
+    /** A part that asks for nothing is left out. */
+    private void optional(Feature feature, String field, int number, MessageLite part) {
+        if (part.getSerializedSize() > 0) {
+            features.require(feature, field);
+            basket.bytes(number, part.toByteArray());
+        }
     }
 
     private void line(JsonInput in) {

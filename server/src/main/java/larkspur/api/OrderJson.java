@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
+import larkspur.events.LinesJson;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
@@ -55,6 +56,12 @@ final class OrderJson {
     private static final byte[] REFUNDS = fragment(",'refunds':[");
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final Words<Refund.Status> REFUND_STATUS = new Words<>(Refund.Status.class, ",'status':");
+    private static final byte[] REQUESTED_AT = fragment(",'requested_at':");
+    private static final byte[] SETTLED_AT = fragment(",'settled_at':");
+    private static final byte[] PROVIDER_REFERENCE = fragment(",'provider_reference':");
+    private static final byte[] REFUND_REASON = fragment(",'reason':");
+    private static final byte[] METADATA = fragment(",'metadata':");
+    private static final byte[] ADDED_AT = fragment(",'added_at':");
     private static final byte[] PENDING_CHANGES = fragment(",'pending_changes':[");
     private static final Words<PendingChange.Kind> KIND = new Words<>(PendingChange.Kind.class, "{'kind':");
     private static final byte[] REFUND = fragment(",'refund':");
@@ -118,6 +125,7 @@ final class OrderJson {
         json.raw(REASON.of(order.getReason())).raw(HOLD.of(order.getHold())).raw(CHARGE.of(order.getCharge()));
         json.raw(PAYMENT_REFERENCE).stringOrNull(order.getPaymentReference());
         json.raw(DECLINE_CODE).stringOrNull(order.getDeclineCode());
+        LinesJson.shortField(json, order.getShortLines());
         json.raw(TRACKING_NUMBER).stringOrNull(order.getTrackingNumber());
         if (order.getAwaitsDispatch()) {
             json.raw(AWAITS_DISPATCH);
@@ -162,7 +170,12 @@ final class OrderJson {
 
     private void shipment(Shipment shipment) {
         json.raw(CARRIER).string(shipment.getCarrier());
-        json.raw(TRACKING_NUMBER).string(shipment.getTrackingNumber()).raw('}');
+        json.raw(TRACKING_NUMBER).string(shipment.getTrackingNumber());
+        LinesJson.linesField(json, shipment.getLinesList());
+        if (shipment.getAddedAt() != 0) {
+            times.write(json.raw(ADDED_AT), shipment.getAddedAt());
+        }
+        json.raw('}');
     }
 
     private void pendingChanges(List<PendingChange> changes) {
@@ -197,7 +210,15 @@ final class OrderJson {
 
     private void refund(Refund refund) {
         json.raw(ID).string(refund.getId()).raw(AMOUNT).number(refund.getAmount());
-        json.raw(REFUND_STATUS.of(refund.getStatus())).raw('}');
+        LinesJson.linesField(json.raw(REFUND_STATUS.of(refund.getStatus())), refund.getLinesList());
+        times.write(json.raw(REQUESTED_AT), refund.getRequestedAt());
+        times.write(json.raw(SETTLED_AT), refund.getSettledAt());
+        json.raw(PROVIDER_REFERENCE).stringOrNull(refund.getProviderReference());
+        json.raw(REFUND_REASON).stringOrNull(refund.getReason());
+        if (!refund.getMetadata().isEmpty()) {
+            json.raw(METADATA).raw(refund.getMetadata().toByteArray());
+        }
+        json.raw('}');
     }
 
     private void history(Order order) {

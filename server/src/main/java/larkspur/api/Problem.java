@@ -6,9 +6,12 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import larkspur.events.PackedBasket;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.changes.Shipments;
 import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,38 @@ final class Problem extends RuntimeException {
     /** The cause continues a sentence that begins with the field's name. */
     static Problem invalid(String field, String cause) {
         return new Problem(400, "invalid_request", echo(field) + " " + cause + ".").in(echo(field));
+    }
+
+    /** For a request about one order, whose refusal may name a part of it. */
+    static Problem of(Request request, Reply reply) {
+        int entry = reply.getRefusedEntry();
+        return switch (reply.getRefusal()) {
+            case LIMIT_REACHED ->
+                new Problem(
+                                409,
+                                "limit_reached",
+                                "This customer can have %d more under the claim '%s'. No order was made."
+                                        .formatted(
+                                                reply.getUnitsLeft(),
+                                                echo(PackedBasket.of(request.getPlace()
+                                                                .getBasket())
+                                                        .claims()
+                                                        .get(entry)
+                                                        .getName())))
+                        .in("claims");
+            case NO_SUCH_LINE ->
+                new Problem(409, "no_such_line", "The order has no line %d. Lines count from 0.".formatted(entry))
+                        .in("lines");
+            case TOO_MANY_UNITS ->
+                new Problem(
+                                409,
+                                "too_many_units",
+                                "Line %d has %d units left to %s."
+                                        .formatted(
+                                                entry, reply.getUnitsLeft(), request.hasRefund() ? "refund" : "ship"))
+                        .in("lines");
+            default -> of(reply.getRefusal());
+        };
     }
 
     static Problem notFound(String detail) {
@@ -142,9 +177,15 @@ final class Problem extends RuntimeException {
                         409,
                         "refund_too_large",
                         "The order's refunds, pending ones included, would come to more than its total.");
+            case LIMIT_REACHED, NO_SUCH_LINE, TOO_MANY_UNITS ->
+                throw new IllegalArgumentException(refusal + " needs its reply");
             case TOO_MANY_REFUNDS ->
                 new Problem(
-                        409, "too_many_refunds", "An order can have at most " + Refunds.MOST_PER_ORDER + " refunds.");
+                        409,
+                        "too_many_refunds",
+                        "An order can have at most " + Refunds.MOST_PER_ORDER
+                                + " refunds, whose lines, reasons and metadata together take at most "
+                                + (Refunds.MOST_BYTES >> 10) + " KiB.");
             case NOT_CONFIRMED -> new Problem(409, "not_confirmed", "Only a confirmed order takes a shipment.");
             case TOO_MANY_SHIPMENTS ->
                 new Problem(

@@ -2,11 +2,9 @@ package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.ethlo.time.ITU;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.nio.charset.Charset;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -133,14 +131,7 @@ final class Query {
         if (text.isEmpty()) {
             return absent;
         }
-        try {
-            return ITU.parseDateTime(text.contains(":") ? text : text + "T00:00:00Z")
-                    .toInstant()
-                    .plusNanos(999_999)
-                    .toEpochMilli();
-        } catch (DateTimeException _) {
-            throw Problem.invalid(name, "must be a time like 2027-01-12T09:30:00Z, or a date like 2027-01-12");
-        }
+        return Times.parse(text).orElseThrow(() -> Problem.invalid(name, Times.RULE));
     }
 
     /** A flag that is named without a value is set. */

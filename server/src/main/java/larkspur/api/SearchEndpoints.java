@@ -11,6 +11,7 @@ import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.spi.Bytes;
@@ -28,9 +29,11 @@ final class SearchEndpoints {
     private final Loop loop;
     private final Shards shards;
     private final MemoryBudget budget;
+    private final Features features;
     private final OrderJson json = new OrderJson();
 
-    SearchEndpoints(Loop loop, Shards shards, MemoryBudget budget) {
+    SearchEndpoints(Loop loop, Shards shards, MemoryBudget budget, Features features) {
+        this.features = features;
         this.loop = loop;
         this.shards = shards;
         this.budget = budget;
@@ -56,16 +59,25 @@ final class SearchEndpoints {
 
     Runnable export(Call call) {
         Query query = call.query();
-        OrderSearch.Span span = OrderSearch.Span.newBuilder()
-                .setFrom(query.time("accepted_from", Long.MIN_VALUE))
-                .setBefore(query.time("accepted_before", Long.MAX_VALUE))
-                .build();
-        if (span.getBefore() < span.getFrom()) {
-            throw Problem.invalid("accepted_before", "must not be earlier than accepted_from");
+        OrderSearch.Builder filter = OrderSearch.newBuilder().setSpan(spanOf(query, "accepted"));
+        if (!(query.text("changed_from") + query.text("changed_before")).isEmpty()) {
+            features.require(Feature.LINES, query.text("changed_from").isEmpty() ? "changed_before" : "changed_from");
+            filter.setChanged(spanOf(query, "changed"));
         }
-        Page page = new Page(call, span, (int) query.number("limit", 1, MAX_LIMIT, DEFAULT_LIMIT));
+        Page page = new Page(call, filter.build(), (int) query.number("limit", 1, MAX_LIMIT, DEFAULT_LIMIT));
         SearchCursor cursor = SearchCursor.parse(query.text("cursor"));
         return () -> page.fillFrom(cursor);
+    }
+
+    private static OrderSearch.Span spanOf(Query query, String name) {
+        OrderSearch.Span span = OrderSearch.Span.newBuilder()
+                .setFrom(query.time(name + "_from", Long.MIN_VALUE))
+                .setBefore(query.time(name + "_before", Long.MAX_VALUE))
+                .build();
+        if (span.getBefore() < span.getFrom()) {
+            throw Problem.invalid(name + "_before", "must not be earlier than " + name + "_from");
+        }
+        return span;
     }
 
     private void find(Call call, OrderSearch.Builder search) {
@@ -101,23 +113,22 @@ final class SearchEndpoints {
 
     private final class Page {
         private final Call call;
-        private final OrderSearch.Span span;
+        private final OrderSearch filter;
         private final int limit;
         private final long beganNanos = loop.nanoTime();
         private final OrderPage.Builder orders = OrderPage.newBuilder();
         private int bytes;
 
-        Page(Call call, OrderSearch.Span span, int limit) {
+        Page(Call call, OrderSearch filter, int limit) {
             this.call = call;
-            this.span = span;
+            this.filter = filter;
             this.limit = limit;
         }
 
         void fillFrom(SearchCursor cursor) {
             int endOfShard =
                     shards.map().rangeOf(shards.map().shardOf(cursor.bucket())).end();
-            OrderSearch.Builder search = OrderSearch.newBuilder()
-                    .setSpan(span)
+            OrderSearch.Builder search = filter.toBuilder()
                     .setFrom(cursor.from())
                     .setEndBucket(Math.min(endOfShard, cursor.bucket() + cursor.buckets()))
                     .setLimit(limit - orders.getOrdersCount());

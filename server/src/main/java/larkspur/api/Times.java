@@ -1,14 +1,18 @@
 package larkspur.api;
 
 import com.ethlo.time.ITU;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import larkspur.events.JsonBuffer;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes times in RFC 3339, to the millisecond. The calendar is consulted only when the day differs from the last. */
 public final class Times {
+    static final String RULE = "must be a time like 2027-01-12T09:30:00Z, or a date like 2027-01-12";
+
     private static final int DAY_MILLIS = 86_400_000;
     private static final int MILLISECOND_DIGITS = 3;
 
@@ -67,5 +71,17 @@ public final class Times {
     private void twoDigits(int at, int value) {
         text[at] = (byte) ('0' + value / 10);
         text[at + 1] = (byte) ('0' + value % 10);
+    }
+
+    /** Rounded up to a millisecond. A date is the start of that day in UTC. */
+    static OptionalLong parse(String text) {
+        try {
+            return OptionalLong.of(ITU.parseDateTime(text.contains(":") ? text : text + "T00:00:00Z")
+                    .toInstant()
+                    .plusNanos(999_999)
+                    .toEpochMilli());
+        } catch (DateTimeException _) {
+            return OptionalLong.empty();
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
+import larkspur.events.LinesJson;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
@@ -103,10 +104,17 @@ final class CloudEvents {
         if (event.hasRefund()) {
             json.writeStringProperty("refund", event.getRefund().getId())
                     .writeNumberProperty("amount", event.getRefund().getAmount());
+            writeIfAny(json, "provider_reference", event.getRefund().getProviderReference());
+            writeRaw(
+                    json,
+                    LinesJson.linesField(new JsonBuffer(), event.getRefund().getLinesList()));
         }
         if (event.hasShipment()) {
             json.writeStringProperty("carrier", event.getShipment().getCarrier())
                     .writeStringProperty("tracking_number", event.getShipment().getTrackingNumber());
+            writeRaw(
+                    json,
+                    LinesJson.linesField(new JsonBuffer(), event.getShipment().getLinesList()));
         }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));
@@ -116,7 +124,11 @@ final class CloudEvents {
         }
         writeIfAny(json, "tracking_number", event.getTrackingNumber());
         writeIfAny(json, "payment_reference", event.getPaymentReference());
-        writeIfAny(json, "decline_code", event.getDeclineCode());
+        if (event.getReason() == Reason.OUT_OF_STOCK) {
+            writeRaw(json, LinesJson.shortField(new JsonBuffer(), event.getDeclineCode()));
+        } else {
+            writeIfAny(json, "decline_code", event.getDeclineCode());
+        }
         if (!event.getBasket().isEmpty()) {
             json.writeNumberProperty("total", event.getTotal()).writeRaw(fieldsOf(event.getBasket()));
         }
@@ -134,6 +146,10 @@ final class CloudEvents {
         basket.adjustmentsField();
         basket.metadataField();
         return new String(json.toByteArray(), UTF_8);
+    }
+
+    private static void writeRaw(JsonGenerator json, JsonBuffer fields) {
+        json.writeRaw(new String(fields.toByteArray(), UTF_8));
     }
 
     private static void writeIfAny(JsonGenerator json, String name, String text) {

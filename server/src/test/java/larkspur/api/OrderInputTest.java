@@ -23,7 +23,7 @@ class OrderInputTest {
     /** Earlier releases stored what the generated classes write, and a repeat is told by its bytes. */
     @Test
     void encodesABasketAsTheGeneratedClassesDoWhateverTheOrderOfItsFields() {
-        OrderInput input = new OrderInput();
+        OrderInput input = new OrderInput(new Features(() -> 6));
         for (int round = 0; round < 2000; round++) {
             Basket basket = randomBasket();
 

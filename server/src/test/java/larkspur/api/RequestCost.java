@@ -63,8 +63,10 @@ final class RequestCost {
 
     private static HttpHandler api(NettyLoop loop) {
         FakeCluster cluster = new FakeCluster(loop);
-        PlaceOrder placed =
-                new OrderInput().read(new JsonInput(BODY)).setCustomer("alice").build();
+        PlaceOrder placed = new OrderInput(new Features(() -> 6))
+                .read(new JsonInput(BODY))
+                .setCustomer("alice")
+                .build();
         Cluster.Outcome answer = FakeCluster.answer(Reply.newBuilder().setOrder(FakeCluster.order(placed)));
         cluster.shards = (_, _) -> {
             cluster.asked.clear();

@@ -1,8 +1,10 @@
 package larkspur.load;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import larkspur.load.v1.AskedClaim;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
 import tools.jackson.core.JsonGenerator;
@@ -23,6 +25,7 @@ final class PlaceJson {
             text(out, "currency", contents.getCurrency());
             text(out, "payment_token", place.getPaymentToken());
             address(out, contents.getShipTo());
+            claims(out, place.getClaimsList());
             out.writeEndObject();
         }
         return bytes.toByteArray();
@@ -39,6 +42,24 @@ final class PlaceJson {
             out.writeEndObject();
         }
         out.writeEndArray();
+    }
+
+    private static void claims(JsonGenerator out, List<AskedClaim> claims) {
+        if (!claims.isEmpty()) {
+            out.writeArrayPropertyStart("claims");
+            for (AskedClaim claim : claims) {
+                out.writeStartObject()
+                        .writeStringProperty("name", claim.getName())
+                        .writeNumberProperty("quantity", claim.getQuantity())
+                        .writeNumberProperty("limit", claim.getLimit())
+                        .writeStringProperty(
+                                "until",
+                                Instant.ofEpochMilli(claim.getUntilMicros() / 1000)
+                                        .toString())
+                        .writeEndObject();
+            }
+            out.writeEndArray();
+        }
     }
 
     private static void adjustments(JsonGenerator out, List<Contents.Adjustment> adjustments) {

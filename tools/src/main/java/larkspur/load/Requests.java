@@ -1,13 +1,19 @@
 package larkspur.load;
 
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import larkspur.client.ApiRequests;
+import larkspur.client.LineUnits;
+import larkspur.client.NewRefund;
 import larkspur.client.Problem;
 import larkspur.client.Shipment;
 import larkspur.load.history.OrderJson;
+import larkspur.load.v1.AskedRefund;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ExchangeOrBuilder;
 import larkspur.load.v1.Read;
+import larkspur.load.v1.Units;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -35,14 +41,7 @@ public final class Requests {
                 }
                 yield switch (read.getChangeCase()) {
                     case CANCEL -> api.cancel(customer, read.getOrderId());
-                    case REFUND ->
-                        api.refund(
-                                customer,
-                                read.getOrderId(),
-                                read.getRefund().getKey(),
-                                read.getRefund().getAmount() == 0
-                                        ? OptionalLong.empty()
-                                        : OptionalLong.of(read.getRefund().getAmount()));
+                    case REFUND -> refund(customer, read.getOrderId(), read.getRefund(), api);
                     case SHIPMENT ->
                         api.addShipment(
                                 customer,
@@ -50,7 +49,9 @@ public final class Requests {
                                 read.getShipment().getKey(),
                                 new Shipment(
                                         read.getShipment().getParcel().getCarrier(),
-                                        read.getShipment().getParcel().getTrackingNumber()));
+                                        read.getShipment().getParcel().getTrackingNumber(),
+                                        linesOf(read.getShipment().getParcel().getLinesList()),
+                                        null));
                     case CHANGE_NOT_SET -> read(customer, read, api);
                 };
             }
@@ -84,6 +85,24 @@ public final class Requests {
                 }
             }
         }
+    }
+
+    private static HttpRequest refund(String customer, String order, AskedRefund asked, ApiRequests api) {
+        long amount = asked.getAmount();
+        return asked.getLinesCount() > 0
+                ? api.refund(
+                        customer,
+                        order,
+                        asked.getKey(),
+                        new NewRefund(amount, linesOf(asked.getLinesList()), "return", Map.of()))
+                : api.refund(
+                        customer, order, asked.getKey(), amount == 0 ? OptionalLong.empty() : OptionalLong.of(amount));
+    }
+
+    private static List<LineUnits> linesOf(List<Units> lines) {
+        return lines.stream()
+                .map(units -> new LineUnits(units.getLine(), units.getQuantity()))
+                .toList();
     }
 
     private static HttpRequest read(String customer, Read read, ApiRequests api) {

@@ -1,9 +1,11 @@
 package larkspur.intake.changes;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
+import larkspur.events.v1.Refund;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -13,7 +15,7 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Refusal;
 import larkspur.spi.Bytes;
 
-/** The parts of an order that an erasure removes: the address, the metadata of the order and of each line, and the payment token's digest. */
+/** The parts of an order that an erasure removes: the address, the return URL, all metadata, the refunds' reasons, and the payment token's digest. */
 public final class PersonalData {
     private PersonalData() {}
 
@@ -36,7 +38,10 @@ public final class PersonalData {
 
     static void remove(StoredOrder order) {
         if (!order.state().erased) {
-            order.changeVisibly(state -> state.erased = true);
+            order.changeVisibly(state -> {
+                state.erased = true;
+                state.refunds = removedFrom(state.refunds);
+            });
             ClientKeys.forgetContent(order.tx(), order.ref(), order.state().keyDigest);
         }
     }
@@ -52,6 +57,8 @@ public final class PersonalData {
                 ? encoded
                 : row.toBuilder()
                         .setBasket(removedFrom(row.getBasket()))
+                        .clearRefunds()
+                        .addAllRefunds(removedFrom(row.getRefundsList()))
                         .setErased(true)
                         .setVersion(row.getVersion() + 1)
                         .build()
@@ -62,6 +69,15 @@ public final class PersonalData {
         Basket.Builder rest =
                 Bytes.decode(Basket.parser(), basket).toBuilder().clearShipTo().clearMetadata();
         rest.getLinesBuilderList().forEach(Line.Builder::clearMetadata);
+        if (rest.hasCheckout()) {
+            rest.getCheckoutBuilder().clearReturnUrl();
+        }
         return rest.build().toByteString();
+    }
+
+    public static List<Refund> removedFrom(List<Refund> refunds) {
+        return refunds.stream()
+                .map(refund -> refund.toBuilder().clearReason().clearMetadata().build())
+                .toList();
     }
 }

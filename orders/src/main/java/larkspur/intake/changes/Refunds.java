@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.RefundWanted;
-import larkspur.events.PackedBasket;
 import larkspur.events.RefundKeys;
+import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
@@ -41,6 +42,9 @@ public final class Refunds {
     /** The calls of all of an order's refunds must fit into the answer to one look-up. */
     public static final int MOST_PER_ORDER = 100;
 
+    /** Of all of an order's refunds together, with their lines, reasons and metadata. */
+    public static final int MOST_BYTES = 64 << 10;
+
     private Refunds() {}
 
     public static Reply.Builder answer(Transaction tx, Request whole) {
@@ -55,7 +59,7 @@ public final class Refunds {
         }
         String id = RefundKeys.idOf(order.ref(), request.getKey());
         return find(order.state().refunds, id)
-                .map(earlier -> repeat(order, earlier, request.getAmount()).setRepeated(!whole.getWished()))
+                .map(earlier -> repeat(order, earlier, request).setRepeated(!whole.getWished()))
                 .orElseGet(() -> wish(tx, order, id, whole));
     }
 
@@ -73,8 +77,11 @@ public final class Refunds {
             return Storefront.refuse(Refusal.NOT_FOUND);
         }
         if (refund.getStatus() == Refund.Status.REFUNDED) {
-            refund = refund.toBuilder().setStatus(Refund.Status.FAILED).build();
-            put(found.get(), refund);
+            refund = put(
+                    found.get(),
+                    settledNow(
+                            tx,
+                            refund.toBuilder().setStatus(Refund.Status.FAILED).build()));
         }
         return Reply.newBuilder().setRefund(refund);
     }
@@ -85,8 +92,7 @@ public final class Refunds {
     }
 
     public static void answered(StoredOrder order, RefundAnswered news) {
-        Refund refund = news.refund();
-        put(order, refund);
+        Refund refund = put(order, settledNow(order.tx(), news.refund()));
         if (!refund.getParkedKey().isEmpty()) {
             DeadLetters.file(order, Step.PAYMENT, Reason.PROCESSING_ERROR, news.error(), false);
         } else if (isOpen(refund)) {
@@ -116,7 +122,7 @@ public final class Refunds {
                 put(order, found);
             }
         }
-        if (left(order.state()) < 0) {
+        if (left(order.state()) < 0 || wishesExceedLines(order)) {
             order.changeVisibly(state -> state.refunds = noted(state.refunds));
         }
         order.changeUnseen(state -> state.refunds = state.refunds.stream()
@@ -162,14 +168,22 @@ public final class Refunds {
         if (left <= 0 || asked > left) {
             return Storefront.refuse(Refusal.REFUND_TOO_LARGE);
         }
-        if (state.refunds.size() >= MOST_PER_ORDER) {
+        Refund details = request.getRefund().getDetails();
+        if (state.refunds.size() >= MOST_PER_ORDER
+                || details.getSerializedSize()
+                                + state.refunds.stream()
+                                        .mapToInt(Refund::getSerializedSize)
+                                        .sum()
+                        > MOST_BYTES) {
             return Storefront.refuse(Refusal.TOO_MANY_REFUNDS);
         }
-        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
-        if (stale.isPresent()) {
-            return stale.get();
+        Optional<Reply.Builder> refusal = LineCounts.refusal(order, linesOf(state.refunds), details.getLinesList())
+                .or(() -> RefusalFence.challenge(tx, request));
+        if (refusal.isPresent()) {
+            return refusal.get();
         }
-        Refund refund = Refund.newBuilder()
+        Refund refund = details.toBuilder()
+                .setRequestedAt(LineCounts.now(tx))
                 .setId(id)
                 .setAmount(asked == 0 ? left : asked)
                 .setRest(asked == 0)
@@ -179,8 +193,39 @@ public final class Refunds {
         return Wishes.awaitNote(order);
     }
 
-    private static Reply.Builder repeat(StoredOrder order, Refund earlier, long asked) {
-        if (asked == 0 ? !earlier.getRest() : asked != earlier.getAmount()) {
+    private static boolean wishesExceedLines(StoredOrder order) {
+        List<Refund> refunds = order.state().refunds;
+        return refunds.stream()
+                .filter(Refunds::isWished)
+                .anyMatch(wish -> LineCounts.refusal(
+                                order,
+                                linesOf(refunds.stream()
+                                        .filter(other -> !other.equals(wish))
+                                        .toList()),
+                                wish.getLinesList())
+                        .isPresent());
+    }
+
+    private static Stream<List<LineUnits>> linesOf(List<Refund> refunds) {
+        return refunds.stream()
+                .filter(refund -> refund.getStatus() != Refund.Status.FAILED)
+                .map(Refund::getLinesList);
+    }
+
+    private static Refund settledNow(Transaction tx, Refund refund) {
+        return isOpen(refund)
+                ? refund
+                : refund.toBuilder().setSettledAt(LineCounts.now(tx)).build();
+    }
+
+    /** A restore or an erasure may have taken the reason and the metadata, so those are compared only if they are there. */
+    private static Reply.Builder repeat(StoredOrder order, Refund earlier, RefundOrder request) {
+        long asked = request.getAmount();
+        Refund details = request.getDetails();
+        if ((asked == 0 ? !earlier.getRest() : asked != earlier.getAmount())
+                || !earlier.getLinesList().equals(details.getLinesList())
+                || !(earlier.getReason().isEmpty() || earlier.getReason().equals(details.getReason()))
+                || !(earlier.getMetadata().isEmpty() || earlier.getMetadata().equals(details.getMetadata()))) {
             return Storefront.refuse(Refusal.KEY_REUSED);
         }
         return earlier.getStatus() == Refund.Status.WISHED
@@ -188,21 +233,23 @@ public final class Refunds {
                 : Reply.newBuilder().setRefund(earlier);
     }
 
-    private static void put(StoredOrder order, Refund refund) {
+    /** Returns the refund as it is stored. */
+    private static Refund put(StoredOrder order, Refund later) {
         List<Refund> before = order.state().refunds;
         List<Refund> after = new ArrayList<>(before);
-        find(before, refund.getId())
-                .ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
+        Optional<Refund> known = find(before, later.getId());
+        Refund refund = known.map(old -> RefundKeys.updated(old, later)).orElse(later);
+        known.ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
         order.change(state -> {
-            state.refunds = after;
+            state.refunds = state.erased ? PersonalData.removedFrom(after) : after;
             // Nothing else raises a settled order's version.
             state.version += statuses(after).equals(statuses(before)) ? 0 : 1;
         });
+        return refund;
     }
 
     private static void ask(StoredOrder order, Refund refund) {
-        order.publish(
-                new RefundWanted(refund, PackedBasket.currency(order.subject().body())));
+        order.publish(new RefundWanted(PersonalData.removedFrom(List.of(refund)).getFirst(), order.currency()));
     }
 
     private static List<Refund.Status> statuses(List<Refund> refunds) {

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import larkspur.events.Decision;
 import larkspur.intake.v1.Shipment;
+import larkspur.spi.Bytes;
 import larkspur.spi.v1.Verdict;
 
 /**
@@ -24,13 +24,13 @@ public final class ShipmentNotes {
     private static final Pattern NAME = Pattern.compile("(?<place>-p[0-9]+)?-" + Decision.SHIPMENT.word()
             + "(?<part>[0-9]{1,2})of(?<parts>[0-9]{1,2})-(?<digits>(?:[0-9a-f]{2})+)-try");
 
-    private record Piece(boolean hasPlace, int part, int parts, String digits) {}
+    private record Piece(boolean hasPlace, int part, int parts, String digits, ByteString memo) {}
 
     private ShipmentNotes() {}
 
     /** The names of the notes' series of keys, in the order in which they are sent. Nearly every shipment has one. */
     static List<String> namesOf(Shipment shipment) {
-        String digits = HexFormat.of().formatHex(shipment.toByteArray());
+        String digits = HexFormat.of().formatHex(spelt(shipment).toByteArray());
         int parts = countFor(shipment);
         return IntStream.range(0, parts)
                 .mapToObj(part -> Decision.SHIPMENT.word() + (part + 1) + "of" + parts + "-"
@@ -48,20 +48,21 @@ public final class ShipmentNotes {
     }
 
     static int countFor(Shipment shipment) {
-        return Math.ceilDiv(2 * shipment.getSerializedSize(), DIGITS_IN_A_NOTE);
+        return Math.ceilDiv(2 * spelt(shipment).getSerializedSize(), DIGITS_IN_A_NOTE);
     }
 
     /** Those whose notes have all been answered, in the order of the answers. No other has been added to its order. */
     public static List<Shipment> shipmentsIn(List<Verdict> calls) {
         List<Piece> pieces = calls.stream()
                 .filter(call -> !call.getResult().isEmpty())
-                .map(call -> NAME.matcher(call.getKey()))
-                .filter(Matcher::find)
-                .map(name -> new Piece(
-                        name.group("place") != null,
-                        Integer.parseInt(name.group("part")),
-                        Integer.parseInt(name.group("parts")),
-                        name.group("digits")))
+                .flatMap(call -> NAME.matcher(call.getKey())
+                        .results()
+                        .map(name -> new Piece(
+                                name.group("place") != null,
+                                Integer.parseInt(name.group("part")),
+                                Integer.parseInt(name.group("parts")),
+                                name.group("digits"),
+                                call.getMemo())))
                 .toList();
         List<Shipment> shipments = new ArrayList<>();
         int start = 0;
@@ -72,6 +73,23 @@ public final class ShipmentNotes {
             }
         }
         return shipments;
+    }
+
+    /** What its notes keep besides what their keys spell. */
+    static ByteString memoOf(Shipment shipment) {
+        return Shipment.newBuilder()
+                .addAllLines(shipment.getLinesList())
+                .setAddedAt(shipment.getAddedAt())
+                .build()
+                .toByteString();
+    }
+
+    private static Shipment spelt(Shipment shipment) {
+        return Shipment.newBuilder()
+                .setKeyDigest(shipment.getKeyDigest())
+                .setCarrier(shipment.getCarrier())
+                .setTrackingNumber(shipment.getTrackingNumber())
+                .build();
     }
 
     /** Release 0.4.0 named no place. A piece that one of its shipments lacks is an earlier shipment's, if just one of those fits. */
@@ -90,7 +108,11 @@ public final class ShipmentNotes {
         }
         List<Shipment> fitting =
                 spellings.stream().flatMap(digits -> parse(digits).stream()).toList();
-        return fitting.size() == 1 ? Optional.of(fitting.getFirst()) : Optional.empty();
+        return fitting.size() == 1
+                ? Optional.of(fitting.getFirst().toBuilder()
+                        .mergeFrom(Bytes.decode(Shipment.parser(), first.memo()))
+                        .build())
+                : Optional.empty();
     }
 
     private static List<String> digitsOf(List<Piece> pieces, int part, int parts) {

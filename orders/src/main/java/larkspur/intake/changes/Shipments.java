@@ -77,13 +77,20 @@ public final class Shipments {
         }
         order.changeUnseen(state -> state.wishedShipments = state.wishedShipments.stream()
                 .filter(wish -> state.status == Status.CONFIRMED
-                        && find(state.shipments, wish).isEmpty())
+                        && find(state.shipments, wish).isEmpty()
+                        && LineCounts.refusal(
+                                        order,
+                                        state.shipments.stream().map(Shipment::getLinesList),
+                                        wish.getLinesList())
+                                .isEmpty())
                 .toList());
         order.state().wishedShipments.stream().findFirst().ifPresent(wish -> askForFirstNote(order, wish));
     }
 
     private static Reply.Builder wish(Transaction tx, StoredOrder order, Request request) {
-        Shipment shipment = request.getAddShipment().getShipment();
+        Shipment shipment = request.getAddShipment().getShipment().toBuilder()
+                .setAddedAt(LineCounts.now(tx))
+                .build();
         if (order.status() != Status.CONFIRMED) {
             return Storefront.refuse(Refusal.NOT_CONFIRMED);
         }
@@ -93,9 +100,11 @@ public final class Shipments {
                 > MOST_PER_ORDER) {
             return Storefront.refuse(Refusal.TOO_MANY_SHIPMENTS);
         }
-        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
-        if (stale.isPresent()) {
-            return stale.get();
+        Optional<Reply.Builder> refusal = LineCounts.refusal(
+                        order, all(order.state()).stream().map(Shipment::getLinesList), shipment.getLinesList())
+                .or(() -> RefusalFence.challenge(tx, request));
+        if (refusal.isPresent()) {
+            return refusal.get();
         }
         order.changeVisibly(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
         if (order.state().wishedShipments.size() == 1) {
@@ -105,7 +114,9 @@ public final class Shipments {
     }
 
     private static Reply.Builder repeat(StoredOrder order, Shipment earlier, Shipment asked) {
-        if (!earlier.equals(asked)) {
+        if (!earlier.getCarrier().equals(asked.getCarrier())
+                || !earlier.getTrackingNumber().equals(asked.getTrackingNumber())
+                || !earlier.getLinesList().equals(asked.getLinesList())) {
             return Storefront.refuse(Refusal.KEY_REUSED);
         }
         return order.state().wishedShipments.contains(earlier)
@@ -120,7 +131,11 @@ public final class Shipments {
     private static void ask(StoredOrder order, String note) {
         String series = ShipmentNotes.seriesOf(note, order.state().shipments.size());
         order.publish(new ShipmentNoteWanted(
-                series, order.state().total, order.currency(), order.state().charge == Charge.CHARGED));
+                series,
+                order.state().total,
+                order.currency(),
+                order.state().charge == Charge.CHARGED,
+                ShipmentNotes.memoOf(order.state().wishedShipments.getFirst())));
     }
 
     private static Optional<Shipment> find(List<Shipment> shipments, Shipment sameKey) {

@@ -39,6 +39,9 @@ public final class RefusalFence {
     private static final Set<Refusal> PASSING = EnumSet.of(
             Refusal.BACKLOG_FULL,
             Refusal.STORAGE_FULL,
+            Refusal.LIMIT_REACHED,
+            Refusal.NO_SUCH_LINE,
+            Refusal.TOO_MANY_UNITS,
             Refusal.NOT_CHARGED,
             Refusal.REFUND_TOO_LARGE,
             Refusal.TOO_MANY_REFUNDS,

@@ -24,6 +24,9 @@ public sealed interface Fact {
 
     record Dispatched(String trackingNumber) implements Fact {}
 
+    /** The warehouse has named the lines that it lacks. The rejection follows at once. */
+    record FoundShort(String lines) implements Fact {}
+
     // The endings.
 
     /** A fact that makes an open order final. */

@@ -13,6 +13,7 @@ import larkspur.intake.orders.Fact.Declined;
 import larkspur.intake.orders.Fact.Dismissed;
 import larkspur.intake.orders.Fact.Dispatched;
 import larkspur.intake.orders.Fact.Ending;
+import larkspur.intake.orders.Fact.FoundShort;
 import larkspur.intake.orders.Fact.HoldFound;
 import larkspur.intake.orders.Fact.HoldReleased;
 import larkspur.intake.orders.Fact.HoldRenewed;
@@ -85,7 +86,7 @@ public final class Lifecycle {
                                 && !held.reference().isEmpty());
             case Reserved _ -> !order.isSettled();
             case Cancelled _ -> !order.isFinal();
-            case Ending _ -> order.isUndecided();
+            case Ending _, FoundShort _ -> order.isUndecided();
             case Captured _ -> !order.free && order.charge != Charge.CHARGED;
             case Reached(Step step) -> step.getNumber() > order.step.getNumber();
             case Stuck _ -> order.isMoving();
@@ -140,6 +141,7 @@ public final class Lifecycle {
                 order.paymentReference = reference;
                 order.declineCode = code;
             }
+            case FoundShort(String lines) -> order.declineCode = lines;
             case SoldOut _ -> {
                 History.add(order, Step.STOCK, Outcome.OUT_OF_STOCK, at);
                 end(order, Status.REJECTED, Reason.OUT_OF_STOCK);

@@ -76,13 +76,14 @@ final class Milestones {
         Refund told = Refund.newBuilder()
                 .setId(refund.getId())
                 .setAmount(refund.getAmount())
+                .addAllLines(refund.getLinesList())
                 .build();
         if (was == Refund.Status.WISHED) {
             events.add(event(Kind.REFUND_ACCEPTED).setRefund(told));
         }
         if (!Refunds.isOpen(refund)) {
             events.add(event(refund.getStatus() == Refund.Status.REFUNDED ? Kind.REFUND_PAID : Kind.REFUND_FAILED)
-                    .setRefund(told));
+                    .setRefund(told.toBuilder().setProviderReference(refund.getProviderReference())));
         }
     }
 

@@ -73,7 +73,7 @@ public final class LostOrders {
         if (!refunds.equals(before.refunds) || !shipments.equals(before.shipments)) {
             enterTimeline(order);
             order.changeVisibly(state -> {
-                state.refunds = refunds;
+                state.refunds = state.erased ? PersonalData.removedFrom(refunds) : refunds;
                 state.shipments = shipments;
             });
         }

@@ -149,6 +149,9 @@ final class RecoveredOrder {
         }
         dropLettersAndWish();
         reach(furthestStep());
+        if (ending instanceof Fact.SoldOut || ending instanceof Fact.OutOfStock) {
+            StockChecks.noteShortLines(order, ledger.shortLines());
+        }
         order.apply(ending);
     }
 

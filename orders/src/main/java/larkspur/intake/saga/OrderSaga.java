@@ -109,7 +109,8 @@ public final class OrderSaga {
         on(
                 PaymentDeclined.class,
                 (order, decline) -> advance(order, new Fact.Declined(decline.reference(), decline.code())));
-        on(OutOfStock.class, (order, _) -> {
+        on(OutOfStock.class, (order, lacking) -> {
+            StockChecks.noteShortLines(order, lacking.shortLines());
             checks.noteOutOfStock(order);
             advance(order, new Fact.OutOfStock());
         });

@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
+import larkspur.events.ShortLines;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -17,6 +18,7 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.AwaitedCheck;
+import larkspur.platform.Feature;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
@@ -50,6 +52,12 @@ public final class StockChecks {
         soldOut.noteOutOfStock(order.subject().body());
     }
 
+    public static void noteShortLines(StoredOrder order, String spelt) {
+        if (!spelt.isEmpty() && Feature.LINES.isOnAt(order.tx().clusterVersion())) {
+            order.apply(new Fact.FoundShort(ShortLines.checked(spelt, PackedBasket.of(order.basket()))));
+        }
+    }
+
     /** An answer that comes after the order has gone on is ignored, since its reservation decides. */
     void checked(OrderWork work, StockChecked answer) {
         takeToken(work.tx(), work.order()).ifPresent(token -> {
@@ -58,6 +66,7 @@ public final class StockChecks {
                 passToPayment(order, token);
             } else {
                 noteOutOfStock(order);
+                noteShortLines(order, answer.shortLines());
                 OrderSaga.advance(order, new Fact.SoldOut());
             }
         });

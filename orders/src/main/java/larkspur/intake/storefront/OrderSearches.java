@@ -2,15 +2,19 @@ package larkspur.intake.storefront;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.OrderLayout;
+import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.Copy;
@@ -19,6 +23,7 @@ import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.StampLead;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
@@ -44,7 +49,8 @@ public final class OrderSearches {
             boolean goesOn = ++rows[0] <= MOST_ROWS;
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);
-                if (isInTime(search, key, order.state().stampAheadMillis)) {
+                if (isInTime(search, key, order.state().stampAheadMillis)
+                        && (!search.hasChanged() || hasChanged(search, key, order.state()))) {
                     goesOn = room.takes(order) && found.add(order);
                 }
             }
@@ -84,9 +90,25 @@ public final class OrderSearches {
     /** Takes a copy whose key {@linkplain #mayMatch(OrderSearch, StampLead, ByteString) may match}. */
     public static boolean matches(OrderSearch search, Copy copy) {
         return isInTime(
-                search,
-                copy.getKey(),
-                Bytes.decode(OrderRow.parser(), copy.getRow()).getStampAheadMillis());
+                        search,
+                        copy.getKey(),
+                        Bytes.decode(OrderRow.parser(), copy.getRow()).getStampAheadMillis())
+                && (!search.hasChanged() || hasChanged(search, copy.getKey(), StoredOrder.stateOf(copy)));
+    }
+
+    /** Whether any time that the order shows is in the span. */
+    private static boolean hasChanged(OrderSearch search, ByteString key, OrderState order) {
+        long acceptedAt = StoredOrder.acceptedAt(new OrderRef(key), order.stampAheadMillis);
+        return Stream.of(
+                        Stream.of(acceptedAt),
+                        Arrays.stream(order.history).mapToObj(entry -> acceptedAt + HistoryEntries.timeOf(entry)),
+                        order.refunds.stream()
+                                .flatMap(refund -> Stream.of(refund.getRequestedAt(), refund.getSettledAt())),
+                        order.shipments.stream().map(Shipment::getAddedAt))
+                .flatMap(times -> times)
+                .anyMatch(time -> time != 0
+                        && search.getChanged().getFrom() <= time
+                        && time < search.getChanged().getBefore());
     }
 
     /** Completes a step with what the archive has before the key {@code end}, which is no later than the shard got. */

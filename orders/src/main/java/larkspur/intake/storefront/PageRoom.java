@@ -1,6 +1,7 @@
 package larkspur.intake.storefront;
 
 import java.util.List;
+import larkspur.events.v1.Refund;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
@@ -33,15 +34,21 @@ public final class PageRoom {
     /** Whether the next order is on the page. */
     public boolean takes(Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
-        return takes(row.getBasket().size() + sizeOf(row.getShipmentsList()));
+        return takes(row.getBasket().size() + sizeOf(row.getShipmentsList()) + sizeOfDetails(row.getRefundsList()));
     }
 
     public boolean takes(StoredOrder order) {
-        return takes(order.basket().size() + sizeOf(order.state().shipments) + sizeOf(order.state().wishedShipments));
+        return takes(order.basket().size()
+                + sizeOf(order.state().shipments)
+                + sizeOf(order.state().wishedShipments)
+                + sizeOfDetails(order.state().refunds));
     }
 
     public boolean takes(Order order) {
-        return takes(order.getBasket().size() + sizeOf(order.getShipmentsList()) + sizeOfPending(order));
+        return takes(order.getBasket().size()
+                + sizeOf(order.getShipmentsList())
+                + sizeOfPending(order)
+                + sizeOfDetails(order.getRefundsList()));
     }
 
     private boolean takes(int orderBytes) {
@@ -64,6 +71,16 @@ public final class PageRoom {
         int size = 0;
         for (int index = 0; index < shipments.size(); index++) {
             size += shipments.get(index).getSerializedSize();
+        }
+        return size;
+    }
+
+    /** Counts only what an order's state and its view have alike. */
+    private static int sizeOfDetails(List<Refund> refunds) {
+        int size = 0;
+        for (int index = 0; index < refunds.size(); index++) {
+            Refund refund = refunds.get(index);
+            size += refund.getMetadata().size() + refund.getReason().length() + Long.BYTES * refund.getLinesCount();
         }
         return size;
     }

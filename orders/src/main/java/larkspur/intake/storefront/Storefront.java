@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
+import larkspur.events.v1.Claim;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.LimitAudit;
@@ -93,6 +94,12 @@ public final class Storefront {
             LimitAudit.awaitVerdict(tx);
             return refuse(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
         }
+        PackedBasket basket = baskets.read(request.getBasket());
+        List<Claim> claims = basket.claims();
+        Optional<Reply.Builder> overLimit = Claims.refusal(tx, request.getCustomer(), claims);
+        if (overLimit.isPresent()) {
+            return overLimit.get();
+        }
         Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
         if (stale.isPresent()) {
             return stale.get();
@@ -103,7 +110,9 @@ public final class Storefront {
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp(), request.getIdempotencyKey());
-        PackedBasket basket = baskets.read(request.getBasket());
+        if (!claims.isEmpty()) {
+            Claims.take(tx, ref, claims);
+        }
         StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
         checks.start(

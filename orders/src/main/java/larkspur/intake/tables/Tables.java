@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.AwaitedCheck;
 import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.ClaimRow;
 import larkspur.intake.v1.CopyNote;
 import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Erasure;
@@ -77,6 +78,12 @@ public final class Tables {
             new Table<>('b', AwaitedCheck.getDefaultInstance()).inSection('c');
 
     // Release 0.5.0 has left a row in section 'g' of table 'b', which nothing reads.
+
+    /** By customer and then name. From cluster version 6. */
+    public static final Table<ClaimRow> CLAIMS = new Table<>('t', ClaimRow.getDefaultInstance()).inSection('c');
+
+    /** A timer of their ends, on the time of day. */
+    public static final Table<Empty> CLAIM_ENDS = new Table<>('t', Empty.getDefaultInstance()).inSection('e');
 
     // Operators.
 

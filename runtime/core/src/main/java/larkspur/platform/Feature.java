@@ -33,6 +33,12 @@ public enum Feature {
     WEBHOOKS(6),
     /** Nodes take the tokens of the company's identity provider, and record who has asked for each change. */
     NAMED_STAFF(6),
+    /** Refunds and shipments name their lines and have their times, and a rejected order names its short lines. */
+    LINES(6),
+    /** An order counts toward limits for each customer. */
+    CLAIMS(6),
+    /** A payment may wait for its shopper. */
+    CHECKOUT(6),
     /** Adapters must keep the notes of erasures for good, and list them although they have deleted other calls. */
     LASTING_ERASURES(6),
     /** Replicas seal finished orders and their keys into files that they share. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
@@ -23,6 +24,7 @@ final class SecondThoughts {
     private final double shippingShare;
     private final double erasingShare;
     private final List<Exchange.Builder> repeatable = new ArrayList<>();
+    private Consumer<Exchange.Builder> extension = _ -> {};
 
     SecondThoughts(Plan plan, Loop loop, Clients clients, BooleanSupplier shopping) {
         this.loop = loop;
@@ -34,6 +36,10 @@ final class SecondThoughts {
         this.refundingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.2, 0.7);
         this.shippingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
         this.erasingShare = plan.orders() == 0 ? 0 : dice.oneOf(0.0, 0.3);
+    }
+
+    void extendChanges(Consumer<Exchange.Builder> extension) {
+        this.extension = extension;
     }
 
     void about(SeenOrder order) {
@@ -66,6 +72,7 @@ final class SecondThoughts {
     }
 
     private void begin(Exchange.Builder request) {
+        extension.accept(request);
         repeatable.add(request);
         send(request, 0);
     }

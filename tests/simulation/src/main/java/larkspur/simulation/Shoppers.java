@@ -18,6 +18,7 @@ import larkspur.load.v1.Place;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.verify.evidence.Requests;
+import org.jspecify.annotations.Nullable;
 
 /** Customers who place orders in bursts, click twice, send again and keep checking. */
 final class Shoppers {
@@ -40,6 +41,7 @@ final class Shoppers {
     private final Map<String, Integer> keysUsed = new HashMap<>();
     private final List<Exchange.Builder> orders = new ArrayList<>();
     private IntFunction<String> keys = key -> PLAIN_KEY + key;
+    private @Nullable Checkouts checkouts;
     private int baskets;
     private long walks;
     private boolean placing = true;
@@ -105,6 +107,11 @@ final class Shoppers {
                 : new UUID(clock.millis() << 16 | 0x7000, Long.MIN_VALUE | key).toString();
     }
 
+    void useCheckouts() {
+        checkouts = new Checkouts(dice);
+        secondThoughts.extendChanges(checkouts::extend);
+    }
+
     static boolean isDated(String key) {
         return !key.startsWith(PLAIN_KEY);
     }
@@ -141,6 +148,9 @@ final class Shoppers {
         }
         if (baskets % 3 == 0) {
             addWhatShopsSend(place, baskets % 2 == 0);
+        }
+        if (checkouts != null) {
+            checkouts.extend(place);
         }
         orders.add(order);
         place(order, 0);

@@ -61,6 +61,9 @@ final class Twists {
         if (Extra.EXPIRING_KEYS.isIn(seed)) {
             world.shoppers.dateHalfOfTheKeys(world.story::now);
         }
+        if (Extra.CHECKOUTS.isIn(seed)) {
+            world.shoppers.useCheckouts();
+        }
         boolean shortHolds = dice.chance(0.25);
         if (shortHolds) {
             world.story.count("runs with short holds", 1);

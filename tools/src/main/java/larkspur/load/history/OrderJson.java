@@ -1,7 +1,9 @@
 package larkspur.load.history;
 
 import java.time.DateTimeException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,6 +14,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.load.v1.SeenShipment;
+import larkspur.load.v1.Units;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
@@ -67,6 +70,7 @@ public final class OrderJson {
                 case "id" -> refund.setId(text(in));
                 case "amount" -> refund.setAmount(in.getLongValue());
                 case "status" -> refund.setStatus(text(in));
+                case "lines" -> refund.addAllLines(units(in));
                 default -> in.skipChildren();
             }
         }
@@ -120,6 +124,7 @@ public final class OrderJson {
                 case "awaits_dispatch" -> order.setAwaitsDispatch(in.getBooleanValue());
                 case "payment_reference" -> order.setPaymentReference(text(in));
                 case "decline_code" -> order.setDeclineCode(text(in));
+                case "short" -> order.addAllShortLines(units(in));
                 case "total" -> order.setTotal(in.getLongValue());
                 case "amount_refunded" -> order.setAmountRefunded(in.getLongValue());
                 case "refunds" -> {
@@ -181,11 +186,28 @@ public final class OrderJson {
         while (nextField(in)) {
             switch (in.currentName()) {
                 case "carrier" -> shipment.setCarrier(text(in));
+                case "lines" -> shipment.addAllLines(units(in));
                 case "tracking_number" -> shipment.setTrackingNumber(text(in));
                 default -> in.skipChildren();
             }
         }
         return shipment.build();
+    }
+
+    private static List<Units> units(JsonParser in) {
+        List<Units> all = new ArrayList<>();
+        while (in.nextToken() == JsonToken.START_OBJECT) {
+            Units.Builder units = Units.newBuilder();
+            while (nextField(in)) {
+                switch (in.currentName()) {
+                    case "line" -> units.setLine(in.getIntValue());
+                    case "quantity", "available" -> units.setQuantity(in.getIntValue());
+                    default -> in.skipChildren();
+                }
+            }
+            all.add(units.build());
+        }
+        return all;
     }
 
     private static Contents.Line line(JsonParser in) {

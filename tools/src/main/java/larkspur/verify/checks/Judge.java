@@ -52,6 +52,7 @@ public final class Judge {
             Cancellations.check(order, findings);
             Refunds.check(order, own, findings);
             Shipments.check(order, terms, findings);
+            new Lines(order, findings).check();
             RightThings.check(customer, order, own, findings);
             stock.check(order, own, findings);
         }
@@ -62,6 +63,7 @@ public final class Judge {
             AtMostOnce.checkKey(orders, findings);
             Refusals.check(intent, orders, terms, findings);
         }
+        new Claims(customer, ordersByKey, terms, findings).check();
         Erasures.check(customer, terms, findings);
         List<Walk> walks = Walk.in(customer.exchanges());
         Visibility.check(customer, walks, terms, findings);

@@ -22,6 +22,9 @@ public enum Outcome {
                         || placing.getProblem().equals("storage_full"))) {
             return REFUSED;
         }
+        if (placing.getProblem().equals("limit_reached")) {
+            return REFUSED;
+        }
         return status / 100 == 4 || placing.getNotExecuted() ? NO_EFFECT : UNKNOWN;
     }
 }

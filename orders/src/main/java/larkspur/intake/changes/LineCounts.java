@@ -1,0 +1,51 @@
+package larkspur.intake.changes;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.LineUnits;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.platform.Feature;
+import larkspur.spi.Transaction;
+
+/** Keeps each line's refunded units, and its shipped ones, within those that were ordered. */
+public final class LineCounts {
+    /** Of one refund or shipment, whose lines must fit into its note's memo. */
+    public static final int MOST_LINES = 100;
+
+    private LineCounts() {}
+
+    /** The time for a refund or a shipment. It is 0 while a node of 0.5.0 could lead, which would take it for part of a shipment's name. */
+    static long now(Transaction tx) {
+        return Feature.LINES.isOnAt(tx.clusterVersion()) ? tx.wallMillis() : 0;
+    }
+
+    /** The answer to a change whose lines don't fit beside those that earlier ones have taken. */
+    static Optional<Reply.Builder> refusal(StoredOrder order, Stream<List<LineUnits>> earlier, List<LineUnits> asked) {
+        if (asked.isEmpty()) {
+            return Optional.empty();
+        }
+        PackedBasket basket = PackedBasket.of(order.basket());
+        Map<Integer, Long> taken = earlier.flatMap(List::stream)
+                .collect(Collectors.groupingBy(LineUnits::getLine, Collectors.summingLong(LineUnits::getQuantity)));
+        for (LineUnits units : asked) {
+            int line = units.getLine();
+            if (line >= basket.lines()) {
+                return Optional.of(Storefront.refuse(Refusal.NO_SUCH_LINE).setRefusedEntry(line));
+            }
+            long left = basket.quantity(line) - taken.getOrDefault(line, 0L);
+            if (units.getQuantity() > left) {
+                return Optional.of(Storefront.refuse(Refusal.TOO_MANY_UNITS)
+                        .setRefusedEntry(line)
+                        .setUnitsLeft(Math.max(0, left)));
+            }
+        }
+        return Optional.empty();
+    }
+}

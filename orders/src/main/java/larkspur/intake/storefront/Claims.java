@@ -1,0 +1,114 @@
+package larkspur.intake.storefront;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import larkspur.events.OrderRef;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.Claim;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.ClaimRow;
+import larkspur.intake.v1.ClaimRow.Use;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.spi.Timer;
+import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
+
+/**
+ * Keeps limits such as "two for each customer". All of a customer's orders are in one shard, so the count and the new order share a
+ * transaction. The count has rows of its own, since the orders may be archived before the sale ends.
+ */
+public final class Claims {
+    /** It bounds a row, which has an entry for each order. */
+    public static final int HIGHEST_LIMIT = 1000;
+
+    private static final Timer<Empty> ENDS = new Timer<>(Tables.CLAIM_ENDS);
+
+    /** Rows outlast their claims, so that a clock which runs ahead for a while deletes none that counts. */
+    private static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
+
+    private static final int AT_A_TIME = 200;
+
+    private Claims() {}
+
+    /** The answer to an order that would pass a limit. */
+    static Optional<Reply.Builder> refusal(Transaction tx, String customer, List<Claim> claims) {
+        for (int index = 0; index < claims.size(); index++) {
+            Claim claim = claims.get(index);
+            long left = claim.getLimit()
+                    - Tables.CLAIMS.getOrEmpty(tx, keyOf(customer, claim)).getUsesList().stream()
+                            .filter(use -> tx.wallMillis() < use.getUntil())
+                            .mapToLong(Use::getQuantity)
+                            .sum();
+            if (claim.getQuantity() > left) {
+                return Optional.of(Storefront.refuse(Refusal.LIMIT_REACHED)
+                        .setRefusedEntry(index)
+                        .setUnitsLeft(Math.max(0, left)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** It may be repeated for an order. */
+    static void take(Transaction tx, OrderRef order, List<Claim> claims) {
+        for (Claim claim : claims) {
+            if (tx.wallMillis() < claim.getUntil()) {
+                ByteString key = keyOf(order.customer(), claim);
+                ClaimRow.Builder row = without(tx, key, use -> use.getOrderStamp() == order.stamp() || isOver(tx, use));
+                row.addUsesBuilder()
+                        .setOrderStamp(order.stamp())
+                        .setQuantity(claim.getQuantity())
+                        .setUntil(claim.getUntil());
+                Tables.CLAIMS.put(tx, key, row.build());
+                ENDS.set(tx, claim.getUntil() + KEPT_MILLIS, key, Empty.getDefaultInstance());
+            }
+        }
+    }
+
+    /** An order gives its units back when it is rejected or cancelled, and takes them again if a recovery reopens it. */
+    public static void follow(StoredOrder order) {
+        OrderRef ref = order.ref();
+        List<Claim> claims = PackedBasket.of(order.subject().body()).claims();
+        if (order.state().isCalledOff()) {
+            claims.forEach(
+                    claim -> drop(order.tx(), keyOf(ref.customer(), claim), use -> use.getOrderStamp() == ref.stamp()));
+        } else {
+            take(order.tx(), ref, claims);
+        }
+    }
+
+    /** Returns whether there may be more to delete. */
+    public static boolean expire(Transactions store) {
+        return ENDS.fire(
+                store, Transaction::wallMillis, AT_A_TIME, (tx, key, _) -> drop(tx, key, use -> isOver(tx, use)));
+    }
+
+    private static boolean isOver(Transaction tx, Use use) {
+        return use.getUntil() + KEPT_MILLIS <= tx.wallMillis();
+    }
+
+    private static void drop(Transaction tx, ByteString key, Predicate<Use> gone) {
+        ClaimRow rest = without(tx, key, gone).build();
+        if (rest.getUsesCount() == 0) {
+            Tables.CLAIMS.delete(tx, key);
+        } else {
+            Tables.CLAIMS.put(tx, key, rest);
+        }
+    }
+
+    private static ClaimRow.Builder without(Transaction tx, ByteString key, Predicate<Use> gone) {
+        return ClaimRow.newBuilder()
+                .addAllUses(Tables.CLAIMS.getOrEmpty(tx, key).getUsesList().stream()
+                        .filter(gone.negate())
+                        .toList());
+    }
+
+    private static ByteString keyOf(String customer, Claim claim) {
+        return OrderRef.prefixOf(customer).concat(claim.getNameBytes());
+    }
+}

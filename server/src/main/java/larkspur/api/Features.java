@@ -1,0 +1,18 @@
+package larkspur.api;
+
+import java.util.function.IntSupplier;
+import larkspur.platform.Feature;
+
+/** Refuses a field that needs a later cluster version. A shard's leader of an earlier release would pass over it in silence. */
+record Features(IntSupplier clusterVersion) {
+    void require(Feature feature, String field) {
+        if (!feature.isOnAt(clusterVersion.getAsInt())) {
+            throw new Problem(
+                            409,
+                            "unsafe",
+                            "%s needs cluster version %d. Finish the upgrade first."
+                                    .formatted(field, feature.firstVersion()))
+                    .in(field);
+        }
+    }
+}
