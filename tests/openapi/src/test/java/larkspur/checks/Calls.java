@@ -19,6 +19,7 @@ import org.openapitools.client.model.Address;
 import org.openapitools.client.model.Adjustment;
 import org.openapitools.client.model.JobRequest;
 import org.openapitools.client.model.Line;
+import org.openapitools.client.model.LineUnits;
 import org.openapitools.client.model.NewOrder;
 import org.openapitools.client.model.NewRefund;
 import org.openapitools.client.model.Order;
@@ -100,16 +101,18 @@ final class Calls {
         add("findOrder", api -> api.findOrder(confirmed));
         add(
                 "exportOrders",
-                api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, 1000, null));
+                api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, null, null, 1000, null));
         add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null, null));
-        add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", new NewRefund().amount(1L), null));
+        LineUnits unit = new LineUnits().line(0).quantity(1);
+        NewRefund refund = new NewRefund().amount(1L).addLinesItem(unit).reason("return");
+        add("refundOrder", api -> api.refundOrder(CUSTOMER, confirmed, "refund", refund, null));
         add(
                 "addShipment",
                 api -> api.addShipment(
                         CUSTOMER,
                         confirmed,
                         "parcel",
-                        new Shipment().carrier("DHL").trackingNumber("JD01"),
+                        new Shipment().carrier("DHL").trackingNumber("JD01").addLinesItem(unit),
                         null));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
