@@ -101,7 +101,8 @@ final class Calls {
         add("findOrder", api -> api.findOrder(confirmed));
         add(
                 "exportOrders",
-                api -> api.exportOrders(OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, null, null, 1000, null));
+                api -> api.exportOrders(
+                        OffsetDateTime.parse("2020-01-01T00:00:00+01:00"), null, null, null, 1000, null));
         add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null, null));
         LineUnits unit = new LineUnits().line(0).quantity(1);
         NewRefund refund = new NewRefund().amount(1L).addLinesItem(unit).reason("return");
