@@ -49,8 +49,6 @@ If both providers were given up at once with `--forget-lost-orders`, neither old
 Its data and its adapters are then the same as if nothing had changed, so no check at that restore can help. We could ask for `--all-regions-listed` at every restore, but operators would learn to give it always.
 So the change itself is refused: a recovery must reach one of the adapters that the shard's data names. Any copy then names an adapter that was present at the next change, and has its marks.
 If all adapters' databases are lost together, the operator gives a successor its predecessor's id. That is then one adapter whose database was emptied, which recovery already handles.
-If both providers are given up at once with `--forget-lost-orders`, neither old adapter gets a mark. A later restore that lists only those two then can't learn of their successors.
-That is one more reason to keep former regions listed for as long as their backups.
 
 ## A second reader on the rule that seed 77 removed
 

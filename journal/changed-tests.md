@@ -773,8 +773,15 @@ The plant only hides the marks, which lets an old copy get further than it could
 ### The founding of a shard
 
 - `HeardLeases` no longer counts a twin as exposed if its copy lacks the group's first write, and no provider had heard that group when the twin started. The twin is then [as much the cluster as the other](lease.md#a-new-cluster). Every other twin is judged as before.
+- A second reader, a model, accepts that, and found no gap in `FoundingCheck`. The judge goes by a provider's first renewal and not by its fence, which widens the allowance by one round trip.
 
 ### Spikes and starts
 
 - `CrowdTest.aCrowdThatAllComesBackGetsDecisions` was expected to fail. It passes because a shed try now says that it did nothing, which the judge holds it to. No more orders are accepted than before.
 - `PlacingTest` expects a `Retry-After` of at most 9 s where it had 15, and `not_executed`.
+
+### Machines and stand-ins
+
+- `DirectoryTest.aShortAbsenceMovesNothing` demanded that the map does not change in 5 s of silence, which now brings stand-ins. It demands the same targets afterwards, and that no other node was sent any data.
+- `HoldTest` builds a repair that has reached its learner. It now waits for the repair, since a stand-in brings the same members earlier. One test of `IdentityTest` needs a map that still has a dead voter whom the shard has replaced, and runs at cluster version 5. Their assertions are the same.
+- A quarter of the seeds name machines, and run differently than before. `Layout` compares the shares of nodes that have the same zone and the same machine, and also demands three machines for each group.

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -55,6 +55,16 @@ cold_start() {
 
 with_learner() {
   check "$@" -DN=4 -DLEARNERS=1 -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DCHANGES=1 -DWRITES=0
+}
+
+# Node 2 leaves for a stand-in, and with a second change it comes back.
+stand_in() {
+  model=membership
+  set -- "$@" -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12
+  check 1 "$@" -DCHANGES=0 -DNO_STAND_IN
+  check 0 "$@" -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
+  storage=-DHC4 check 0 "$@" -DCHANGES=1 -DLOSERS=11
+  storage=-DHC4 check 0 "$@" -DCHANGES=3 -DLOSERS=9 -DWRITES=0
 }
 
 membership() {
@@ -217,6 +227,7 @@ quick() {
   check 0 -DFOUNDERS=2 -DCHANGES=1
   check 0 -DTWIN -DDELETIONS=0 -DWRITES=0
   with_learner 0 -DLEAVERS=0
+  check 0 -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12 -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2
@@ -231,6 +242,7 @@ case "${1:-}" in
   cold-start) shift; cold_start "$@" ;;
   old-folders) shift; old_folders "$@" ;;
   membership) shift; membership "$@" ;;
+  stand-in) shift; stand_in "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
   regions) shift; regions "$@" ;;
@@ -239,5 +251,5 @@ case "${1:-}" in
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac

@@ -15,6 +15,9 @@
  * -DTWIN lets the process whose disk is lost live on beside the one that replaces it. Either may take the node's next step, and a
  * peer hears the first until it knows of the second's epoch. twins.pml has the order of epochs, but its members don't change.
  *
+ * -DSTAND_IN makes the last node a stand-in: a learner that is sent no entry. In place of ELECTABLE it checks that once a stand-in has
+ * taken a voter's place, all others can restart and elect a leader while that voter stays silent. The voter keeps its log meanwhile.
+ *
  * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
  * start-gate.pml, which StartGate.java does not have, for one orderly stop.
  */
@@ -117,7 +120,7 @@ byte stops, wordOf = NOBODY, wordAt = NOBODY, wordTerm, wordLog, wordKnown;
 
 bool isOver;
 byte a, b, p;
-hidden byte i, j, k, m, set, required, missing, recorded, holders, opened, winners;
+hidden byte i, j, k, m, set, required, missing, recorded, holders, opened, winners, away;
 
 #ifdef TWIN
 /* The node with two processes, the peers that know of the second, and the state of the process that is not taking this step. */
@@ -358,19 +361,29 @@ inline hearTerm(x, t) { if :: t > term[x] -> term[x] = t; voted[x] = false; foll
  * knows to be committed names it: that is what the directory is told.
  */
 inline checkElectable() {
-  recorded = 0; opened = 0; winners = 0; holders = 0;
+  away = 0; recorded = 0; opened = 0; winners = 0; holders = 0;
   for (a : 0 .. N - 1) {
     holders = holders | (open[a] || logs[a] > 0 -> only(a) : 0);
     restart(a); recorded = max(recorded, known[a])
   }
-  holders = holders | members[recorded];
+#ifdef STAND_IN
+  /* The directory has recorded the change. */
+  recorded = effective[committed];
+  for (a : 0 .. N - 1) { newest[a] = recorded }
+#ifdef NO_STAND_IN
+  away = only(FOUNDERS - 1);
+#else
+  away = only(N) - 1 - members[recorded];
+#endif
+#endif
+  holders = (holders | members[recorded]) & ~away;
   for (a : 0 .. N - 1) {
     for (k : 1 .. N) {
       findRequired(a);
 #ifdef NO_ANSWER_WITHOUT_REPLICA
       newest[a] = recorded; missing = missing & holders;
 #endif
-      for (b : 0 .. N - 1) { if :: has(missing, b) -> ask(a, b) :: else fi }
+      for (b : 0 .. N - 1) { if :: has(missing & ~away, b) -> ask(a, b) :: else fi }
     }
     findRequired(a);
     witnesses[a] = required; reckon(a); opened = opened | (missing == 0 -> only(a) & holders : 0)
@@ -395,6 +408,18 @@ inline checkElectable() {
 #define isCaughtUp(leader, x) true
 #else
 #define isCaughtUp(leader, x) (match(leader, x) > 0 && indexOf(match(leader, x)) >= indexOf(effective[logs[leader]]))
+#endif
+
+#ifdef STAND_IN
+#define getsEntries(x) ((x) != N - 1)
+#ifdef NO_STAND_IN
+#define isToBeElectable true
+#else
+#define isToBeElectable (changes == 1 && has(members[effective[committed]], N - 1) && count(voters[effective[committed]]) == 2)
+#endif
+#else
+#define getsEntries(x) true
+#define isToBeElectable true
 #endif
 
 /* Hides two leaders in a term, so that the search goes on to a lost entry. */
@@ -450,7 +475,7 @@ active proctype group() {
     :: role[a] == LEADER && writes < WRITES -> d_step { writes++; append(a) }
     :: role[a] == LEADER -> anyNode(b);
          if
-         :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] && hear(a, b) -> p = logs[a]; anyPrefix();
+         :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] && hear(a, b) -> p = (getsEntries(b) -> logs[a] : 0); anyPrefix();
               d_step {
                 meet(a, b) getTicket(a, b);
                 if :: getsEpochs(a, b) -> passEpochs(a, b) skip :: else fi;
@@ -526,7 +551,7 @@ active proctype group() {
            fi
          }
 #if !defined(ONLY_KEPT) && !defined(TWIN)
-    :: a == 0 -> d_step { checkElectable(); isOver = true }
+    :: a == 0 && isToBeElectable -> d_step { checkElectable(); isOver = true }
 #endif
     :: true
     fi;

@@ -145,7 +145,7 @@ class Conductor:
         urls = [node.url for node in nodes]
         topology, view, unready = await asyncio.gather(ask("/v1/topology"), ask("/v1/nodes"), self._fleet.unready())
         if topology and view:
-            moving = any(view["moves"][name] for name in ("moving", "repairing", "degraded"))
+            moving = any(view["moves"].get(name) for name in ("moving", "repairing", "waiting", "degraded"))
             self._recorder.add(Glance(at, urls, [shard["nodes"] for shard in topology["shards"]], unready, moving))
             for node in topology["nodes"][len(nodes) :]:
                 nodes.append(Server(node["url"]))

@@ -34,6 +34,7 @@ record Moves(JsonNode json) {
                 Stream.of(
                                 count("moving", "moving"),
                                 count("repairing", "being repaired"),
+                                count("waiting", "waiting for a silent node, with a stand-in"),
                                 count("degraded", "short of a copy, with no node to rebuild it on"))
                         .flatMap(List::stream)
                         .collect(Collectors.joining("; ")));

@@ -17,7 +17,7 @@ final class NodesCommand {
     void list(@Mixin OperatorOptions operator) throws InterruptedException {
         Roll roll = Roll.read(operator.api());
         operator.print(roll.json(), out -> {
-            Table.of(roll.json().path("nodes"), "id", "url", "zone", "state", "holds", "target")
+            Table.of(roll.json().path("nodes"), "id", "url", "zone", "machine", "state", "holds", "target")
                     .print(out);
             roll.moves().print(out);
         });

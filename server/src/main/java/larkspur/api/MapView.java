@@ -1,10 +1,13 @@
 package larkspur.api;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import larkspur.directory.Founding;
+import larkspur.directory.Location;
 import tools.jackson.core.JsonGenerator;
 
 /** The map as operators see it: what each node holds, and which groups are not as they should be. It asks nobody. */
@@ -15,6 +18,8 @@ public final class MapView {
     private enum Condition {
         /** It lacks a copy, and no node has room for another. */
         DEGRADED,
+        /** It lacks the copy of a silent node, and has a stand-in until that node is back or lost. */
+        WAITING,
         /** It lacks a copy, which is being rebuilt. */
         REPAIRING,
         MOVING,
@@ -51,6 +56,7 @@ public final class MapView {
     static void writeIdentity(JsonGenerator json, Topology.Node node) {
         json.writeNumberProperty("id", node.id()).writeStringProperty("url", node.url());
         Json.text(json, "zone", node.zone());
+        Json.text(json, "machine", node.machine());
         json.writeStringProperty("state", Json.name(node.state()));
     }
 
@@ -69,6 +75,16 @@ public final class MapView {
         return map.groups().stream().filter(group -> condition(group).compareTo(Condition.REPAIRING) <= 0);
     }
 
+    /** Those whose loss of one machine would be the loss of two copies. A fourth voter is the new replica of a move. */
+    public Stream<Topology.Group> sharingAMachine() {
+        return map.groups().stream()
+                .filter(group -> !Location.areOnSeparateMachines(group.voters().stream()
+                        .filter(node -> group.voters().size() <= Founding.COPIES || group.target().contains(node))
+                        .map(map.nodes()::get)
+                        .map(node -> new Location(node.zone(), node.machine()))
+                        .toList()));
+    }
+
     void writeMoves(JsonGenerator json) {
         List<Topology.Group> unsettled = map.groups().stream()
                 .filter(group -> condition(group) != Condition.SETTLED)
@@ -76,7 +92,7 @@ public final class MapView {
                         .thenComparing(group -> Set.copyOf(group.voters()).equals(Set.copyOf(group.target()))))
                 .toList();
         json.writeObjectPropertyStart("moves").writeNumberProperty("version", map.version());
-        for (Condition kind : List.of(Condition.MOVING, Condition.REPAIRING, Condition.DEGRADED)) {
+        for (Condition kind : List.of(Condition.MOVING, Condition.REPAIRING, Condition.WAITING, Condition.DEGRADED)) {
             json.writeNumberProperty(
                     Json.name(kind),
                     unsettled.stream().filter(group -> condition(group) == kind).count());
@@ -100,6 +116,9 @@ public final class MapView {
                 && map.nodes().stream().anyMatch(node -> node.state() == Topology.State.GONE);
         if (!shortened && copiesAmong(group.voters()) >= group.target().size()) {
             return group.moving() ? Condition.MOVING : Condition.SETTLED;
+        }
+        if (!group.learners().isEmpty() && Collections.disjoint(group.learners(), group.target())) {
+            return Condition.WAITING;
         }
         return copiesAmong(group.target()) > copiesAmong(group.voters()) ? Condition.REPAIRING : Condition.DEGRADED;
     }

@@ -21,8 +21,8 @@ public record Topology(long version, long era, List<Node> nodes, List<Group> gro
         public static final Splits NONE = new Splits(0, "");
     }
 
-    /** One node. Its zone is empty if it names none. */
-    public record Node(int id, String url, String zone, State state) {}
+    /** One node. Its zone and its machine are empty if it has them to itself. */
+    public record Node(int id, String url, String zone, String machine, State state) {}
 
     /** What the directory makes of a node. */
     public enum State {
@@ -41,7 +41,7 @@ public record Topology(long version, long era, List<Node> nodes, List<Group> gro
      *
      * @param target where its replicas should be, the preferred leader first
      * @param voters where they are
-     * @param learners where one is being built
+     * @param learners where one is being built, or a stand-in, which is outside the target
      * @param moving it has not reached its target, or the directory has more steps planned for it
      */
     public record Group(

@@ -43,6 +43,7 @@ public enum Alarm {
     REPLICA_NOT_READY(WARNING, "runbook.md#replica-not-ready"),
     REPLICA_DAMAGED(CRITICAL, "runbook.md#rows-are-damaged"),
     COPY_MISSING(WARNING, "runbook.md#node-down"),
+    COPIES_SHARE_MACHINE(WARNING, "cluster.md#placement"),
 
     // Nodes.
     NODE_NOT_READY(WARNING, "runbook.md#replica-not-ready"),

@@ -165,6 +165,11 @@ final class ClusterJudge {
                 .shortOfACopy()
                 .forEach(group -> own.raise(Alarm.COPY_MISSING, "A copy is missing in {count group}.")
                         .setCount(1));
+        new MapView(map)
+                .sharingAMachine()
+                .forEach(group -> own.raise(Alarm.COPIES_SHARE_MACHINE, "Two copies are on one machine in {count group}.")
+                        .setCount(1)
+                        .setDetail("Losing that machine could lose orders. They move apart once three machines have active nodes."));
         if (nodes.values().stream()
                 .flatMap(Optional::stream)
                 .anyMatch(node -> node.getKnownNodes() > map.nodes().size() || node.getKnownShards() > shards)) {

@@ -36,7 +36,7 @@ final class JoinOptions {
             description = "With --join: which of the services in the cluster's --service-nodes this node holds too.")
     List<String> services = List.of();
 
-    Profile profile(TlsOptions tls, String listen, String zone) {
+    Profile profile(TlsOptions tls, String listen) {
         if (url == null) {
             throw new IllegalArgumentException("--join needs --url, by which the others will reach this node");
         }
@@ -49,7 +49,6 @@ final class JoinOptions {
         return Profile.newBuilder()
                 .setUrl(NodeSettings.nameOf(url))
                 .setPeer(address)
-                .setZone(zone)
                 .addAllServices(services)
                 .build();
     }

@@ -70,11 +70,10 @@ public record NodeSettings(
     }
 
     /** The profile of one of the nodes that the cluster is created with. */
-    public static Profile founder(ClusterSettings cluster, int id, String zone) {
+    public static Profile founder(ClusterSettings cluster, int id) {
         Checks.requireNodeNumber("--id", id, cluster.nodes().size());
         var founding = cluster.founding();
         return founding.founders().get(id).toBuilder()
-                .setZone(zone)
                 .addAllServices(founding.servicesOf(id))
                 .build();
     }

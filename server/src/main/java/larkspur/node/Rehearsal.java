@@ -132,7 +132,7 @@ final class Rehearsal {
         List<HttpClient> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
                         id,
-                        NodeSettings.founder(cluster, id, ""),
+                        NodeSettings.founder(cluster, id),
                         folder.resolve("node-" + id),
                         "loopback",
                         secret,

@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import larkspur.api.Topology;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.GroupPlacements;
+import larkspur.directory.Location;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 
@@ -51,14 +52,14 @@ final class Topologies {
             case GONE -> Topology.State.GONE;
         };
         return new Topology.Node(
-                seat.getNode(), seat.getProfile().getUrl(), seat.getProfile().getZone(), state);
+                seat.getNode(), seat.getProfile().getUrl(), seat.getProfile().getZone(), Location.of(seat.getProfile()).machine(), state);
     }
 
     private static Topology.Group group(GroupPlacement groupPlacement) {
         return new Topology.Group(
                 groupPlacement.getService(),
                 groupPlacement.getShard(),
-                groupPlacement.getTargetList(),
+                GroupPlacements.homeOf(groupPlacement),
                 groupPlacement.getRecorded().getVotersList(),
                 groupPlacement.getRecorded().getLearnersList(),
                 groupPlacement.getUnfinished() || !GroupPlacements.isOnTarget(groupPlacement));

@@ -108,8 +108,8 @@ class ClusterJudgeTest {
     @Test
     void whatAnEarlierReleaseDoesReportIsStillJudgedAndADrainedNodeIsNotExpected() {
         List<Topology.Node> nodes = List.of(
-                new Topology.Node(0, "", "", Topology.State.ACTIVE),
-                new Topology.Node(1, "", "", Topology.State.DRAINED));
+                new Topology.Node(0, "", "", "", Topology.State.ACTIVE),
+                new Topology.Node(1, "", "", "", Topology.State.DRAINED));
         ClusterJudge judge = new ClusterJudge(new Topology(1, 0, nodes, List.of(group(0)), Topology.Splits.NONE), 1);
         NodeReport.Builder report = NodeReport.newBuilder().setArchiveTrouble("no folder");
         report.addReplicasBuilder()
@@ -127,7 +127,7 @@ class ClusterJudgeTest {
 
     private static ClusterHealth judge(BiConsumer<Integer, NodeHealth.Builder> change) {
         List<Topology.Node> nodes = IntStream.range(0, NODES)
-                .mapToObj(id -> new Topology.Node(id, "", "", Topology.State.ACTIVE))
+                .mapToObj(id -> new Topology.Node(id, "", "", "", Topology.State.ACTIVE))
                 .toList();
         List<Topology.Group> groups =
                 IntStream.range(0, NODES).mapToObj(ClusterJudgeTest::group).toList();

@@ -102,7 +102,7 @@ class JoinEndpointTest {
                 URI.create("http://provider.invalid:8080"));
         return new NodeSettings(
                 0,
-                NodeSettings.founder(cluster, 0, ""),
+                NodeSettings.founder(cluster, 0),
                 Path.of("unused"),
                 "unused",
                 SECRET,

@@ -250,7 +250,7 @@ final class LoneNode {
                 PrivacySettings.DEFAULT);
         return new NodeSettings(
                 0,
-                NodeSettings.founder(cluster, 0, ""),
+                NodeSettings.founder(cluster, 0),
                 Path.of("unused"),
                 "unused",
                 "cluster",

@@ -43,6 +43,8 @@ public enum Feature {
     LASTING_ERASURES(6),
     /** Replicas seal finished orders and their keys into files that they share. */
     SEALED_FILES(6),
+    /** A silent voter leaves its group for a learner that gets no data. An earlier release would send it some, and delete the voter's replica. */
+    STAND_INS(6),
     ;
 
     private final int firstVersion;

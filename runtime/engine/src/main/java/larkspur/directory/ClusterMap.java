@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.News;
@@ -25,6 +26,7 @@ import larkspur.replication.GroupId;
 public final class ClusterMap {
     private final Founding founding;
     private final List<NodeRecord> seats = new ArrayList<>();
+    private final Map<Integer, Location> locations = new HashMap<>();
     private final Map<GroupId, GroupPlacement> groupPlacements = new LinkedHashMap<>();
     private final Map<Integer, Set<GroupId>> groupsByNode = new HashMap<>();
     private String cluster = ClusterId.NONE;
@@ -239,7 +241,30 @@ public final class ClusterMap {
                 || seat.getProfile().getServicesList().contains(service);
     }
 
+    public Location locationOf(int node) {
+        return Objects.requireNonNull(locations.get(node));
+    }
+
+    boolean areOnSeparateMachines(List<Integer> nodes) {
+        return Location.areOnSeparateMachines(nodes.stream().map(this::locationOf).toList());
+    }
+
+    /** False only for a cluster that an earlier release has founded on fewer. Its replicas must share machines, or it would have fewer copies. */
+    boolean hasHadEnoughMachines(String service) {
+        return Location.countMachines(
+                        seats.stream().filter(seat -> serves(seat, service)).map(seat -> locationOf(seat.getNode())))
+                >= Founding.COPIES;
+    }
+
+    /** How many replicas of one group these nodes can hold. */
+    long countPlaces(String service, Stream<NodeRecord> nodes) {
+        return hasHadEnoughMachines(service)
+                ? Location.countMachines(nodes.map(seat -> locationOf(seat.getNode())))
+                : nodes.count();
+    }
+
     void put(NodeRecord seat) {
+        locations.put(seat.getNode(), Location.of(seat.getProfile()));
         if (seat.getNode() == seats.size()) {
             seats.add(seat);
         } else {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import larkspur.directory.v1.ChangeSettings;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
@@ -96,10 +97,15 @@ final class Commands {
         if (seat.getState() == NodeRecord.State.GONE) {
             return new Refused("Node " + node + " has been declared gone, which is final. Join a new node instead.");
         }
+        Map<String, Boolean> sparedByService = new TreeMap<>();
         for (GroupPlacement groupPlacement : clusterMap.groupPlacements()) {
-            if (state == NodeRecord.State.DRAINING && !canSpare(clusterMap, groupPlacement, node)) {
+            if (state == NodeRecord.State.DRAINING
+                    && !(groupPlacement.getTargetCount() == 1
+                            ? groupPlacement.getTarget(0) != node
+                            : sparedByService.computeIfAbsent(
+                                    groupPlacement.getService(), service -> canSpare(clusterMap, service, node)))) {
                 return new Refused(
-                        "Without node %d there are too few active nodes for the copies of %s. Add a node first."
+                        "Without node %d there are too few active nodes on separate machines for the copies of %s. Add a node first."
                                 .formatted(node, GroupPlacements.idOf(groupPlacement)));
             }
             if (state == NodeRecord.State.GONE && !keepsMajority(clusterMap, groupPlacement, node)) {
@@ -112,18 +118,13 @@ final class Commands {
     }
 
     /** Even a node that holds nothing yet may be where the replicas of an earlier drain have to go. */
-    private static boolean canSpare(ClusterMap clusterMap, GroupPlacement groupPlacement, int node) {
-        if (groupPlacement.getTargetCount() == 1) {
-            return groupPlacement.getTarget(0) != node;
-        }
-        long others = clusterMap.seats().stream()
+    private static boolean canSpare(ClusterMap clusterMap, String service, int node) {
+        Stream<NodeRecord> others = clusterMap.seats().stream()
                 .filter(seat -> seat.getNode() != node
                         && seat.getState() == NodeRecord.State.ACTIVE
-                        && clusterMap.serves(seat, groupPlacement.getService()))
-                .limit(Founding.COPIES)
-                .count();
-        return others == Founding.COPIES
-                || !clusterMap.serves(clusterMap.seats().get(node), groupPlacement.getService());
+                        && clusterMap.serves(seat, service));
+        return clusterMap.countPlaces(service, others) >= Founding.COPIES
+                || !clusterMap.serves(clusterMap.seats().get(node), service);
     }
 
     /** The map trails the group. At worst, that has removed the live voters that a target left out, and promoted the dead. */

@@ -1,6 +1,7 @@
 package larkspur.directory;
 
-import java.time.Duration;
+import static larkspur.directory.RollCall.REVIEWS_PER_HEARTBEAT;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,8 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import larkspur.directory.StandIns.Aim;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.Heartbeat;
@@ -18,6 +19,7 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Splitting;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
@@ -35,10 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DirectoryLeader implements Store.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryLeader.class);
-    /** Time is counted in reviews, so that a pause of this node is not held against the others. */
-    private static final int REVIEWS_PER_HEARTBEAT = 4;
-
-    private static final int ABSENT_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
     /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
     private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
 
@@ -57,8 +55,6 @@ final class DirectoryLeader implements Store.Leader {
         void brief(int node, long since);
     }
 
-    private record Heard(long review, long version) {}
-
     private final int self;
     private final Loop loop;
     private final Store store;
@@ -66,8 +62,10 @@ final class DirectoryLeader implements Store.Leader {
     private final ClusterMap clusterMap;
     private final Audience audience;
     private final Worker planner;
-    private final Supplier<Duration> repairAfter;
-    private final Map<Integer, Heard> heard = new HashMap<>();
+    private final RollCall roll;
+    /** The version of each node's map, as it last said. */
+    private final Map<Integer, Long> versions = new HashMap<>();
+
     private final Map<Integer, Release> releases = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
@@ -78,10 +76,8 @@ final class DirectoryLeader implements Store.Leader {
 
     private Map<GroupId, List<Integer>> goals = Map.of();
     private Set<Integer> stillDraining = Set.of();
-    private Map<Integer, Long> inheritedSilenceMillis = Map.of();
     private boolean planIsOld = true;
     private boolean planning;
-    private long review;
     private long seatsChangedAt;
     private boolean current = true;
     private boolean hasSealed;
@@ -100,7 +96,7 @@ final class DirectoryLeader implements Store.Leader {
         this.ledger = new MapRows(own.founding(), store);
         this.clusterMap = ledger.clusterMap();
         this.audience = audience;
-        this.repairAfter = self.repairAfter();
+        this.roll = new RollCall(clusterMap, self.repairAfter());
         boolean rowsAreBehind = clusterMap.history().eras().isEmpty() || own.version() > clusterMap.version();
         if ((store.isColdStart() || rowsAreBehind) && !clusterMap.history().isApartFrom(own.history())) {
             ledger.beginEra(own, firstEntry, self.random());
@@ -113,7 +109,7 @@ final class DirectoryLeader implements Store.Leader {
         }
         // Makes this tick seal.
         store.whenCommitted(() -> {});
-        loop.schedule(period(), this::review);
+        loop.schedule(roll.period(), this::review);
     }
 
     boolean isCurrent() {
@@ -124,26 +120,16 @@ final class DirectoryLeader implements Store.Leader {
         onDeposed = task;
     }
 
-    /** See {@link Silences}. */
-    void inherit(Map<Integer, Long> silentMillis) {
-        inheritedSilenceMillis = silentMillis;
-    }
-
-    /** For how long each absent member has been silent. */
-    Map<Integer, Long> silentMillis() {
-        return clusterMap.seats().stream()
-                .map(NodeRecord::getNode)
-                .filter(node ->
-                        !mayBeAlive(node) || (!heard.containsKey(node) && inheritedSilenceMillis.containsKey(node)))
-                .filter(node -> clusterMap.stateOf(node) != NodeRecord.State.GONE)
-                .collect(Collectors.toMap(node -> node, node -> silenceOf(node).toMillis()));
+    RollCall roll() {
+        return roll;
     }
 
     void hear(int node, long version, Heartbeat heartbeat) {
         if (node >= clusterMap.seats().size() || clusterMap.stateOf(node) == NodeRecord.State.GONE) {
             return;
         }
-        heard.put(node, new Heard(review, version));
+        roll.hear(node);
+        versions.put(node, version);
         lastHeartbeats.put(node, heartbeat);
         releases.put(node, heartbeat.getRelease());
         awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
@@ -192,12 +178,12 @@ final class DirectoryLeader implements Store.Leader {
                     .build());
             planIsOld = true;
             // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
-            seatsChangedAt = review;
+            seatsChangedAt = roll.reviews();
         }
     }
 
     private void reviewSplits() {
-        lastHeartbeats.keySet().removeIf(node -> !isPresent(node));
+        lastHeartbeats.keySet().removeIf(node -> !roll.isPresent(node));
         ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning));
     }
 
@@ -215,7 +201,7 @@ final class DirectoryLeader implements Store.Leader {
             when seat.getNode() == self && seat.getState() == NodeRecord.State.GONE -> refuseAsAlive(self, answer);
             // The node that asks may be the only one that can't reach it. It repeats the request until it is answered.
             case Commands.Granted(NodeRecord seat)
-            when seat.getState() == NodeRecord.State.GONE && mayBeAlive(seat.getNode()) ->
+            when seat.getState() == NodeRecord.State.GONE && roll.mayBeAlive(seat.getNode()) ->
                 awaitingSilence
                         .computeIfAbsent(seat.getNode(), _ -> new ArrayList<>())
                         .add(answer);
@@ -228,8 +214,8 @@ final class DirectoryLeader implements Store.Leader {
                             seat.getNode());
                 }
                 if (changed && seat.getState() == NodeRecord.State.ACTIVE) {
-                    // It has until the usual time to make itself heard.
-                    heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
+                    roll.expect(seat.getNode());
+                    versions.remove(seat.getNode());
                 }
                 verdicts.add(() -> answer.accept(""));
             }
@@ -258,7 +244,10 @@ final class DirectoryLeader implements Store.Leader {
                 verdicts.add(() -> answer.accept(refusal.orElse("")));
             }
             case Commands.Declared(NodeRecord seat, Map<String, Setting> changed) -> {
-                if (!seat.equals(clusterMap.seats().get(seat.getNode()))) {
+                NodeRecord before = clusterMap.seats().get(seat.getNode());
+                if (!seat.getProfile().equals(before.getProfile())) {
+                    change(seat);
+                } else if (!seat.equals(before)) {
                     ledger.put(seat.toBuilder());
                 }
                 if (!changed.isEmpty()) {
@@ -285,8 +274,8 @@ final class DirectoryLeader implements Store.Leader {
         ledger.seal((news, concerned) -> {
             audience.adopt(news);
             audience.afterAdopted(() -> concerned.stream()
-                    .filter(this::isPresent)
-                    .forEach(node -> audience.brief(node, heardOf(node).version)));
+                    .filter(roll::isPresent)
+                    .forEach(node -> audience.brief(node, versions.getOrDefault(node, 0L))));
         });
     }
 
@@ -304,7 +293,7 @@ final class DirectoryLeader implements Store.Leader {
         LOG.info("Node {} at {} is {}", node, seat.getProfile().getUrl(), seat.getState());
         ledger.put(seat.toBuilder());
         planIsOld = true;
-        seatsChangedAt = review;
+        seatsChangedAt = roll.reviews();
         return true;
     }
 
@@ -312,12 +301,12 @@ final class DirectoryLeader implements Store.Leader {
         if (!current) {
             return;
         }
-        review++;
+        roll.review();
         callTheRoll();
         callOnTheSilent();
         reviewSplits();
         // The first time, every node has reported, and nothing has been moved yet.
-        if (review % QUIET_REVIEWS == 0) {
+        if (roll.reviews() % QUIET_REVIEWS == 0) {
             planIsOld |= hot.review(clusterMap.groupPlacements().stream()
                     .map(GroupPlacements::idOf)
                     .toList());
@@ -325,7 +314,7 @@ final class DirectoryLeader implements Store.Leader {
         if (!planning) {
             plan();
         }
-        loop.schedule(period(), this::review);
+        loop.schedule(roll.period(), this::review);
     }
 
     /** A large fleet's plan takes long, so another thread makes it, from a copy of the map. No target changes meanwhile. */
@@ -349,7 +338,7 @@ final class DirectoryLeader implements Store.Leader {
                     if (current) {
                         goals = planned;
                         List.copyOf(clusterMap.groupPlacements())
-                                .forEach(groupPlacement -> aim(groupPlacement, groupPlacement.getTargetList()));
+                                .forEach(group -> aim(group, new Aim(group.getTargetList(), GroupPlacements.homeOf(group))));
                         move(due);
                     }
                 });
@@ -357,9 +346,14 @@ final class DirectoryLeader implements Store.Leader {
 
     /** @param due the verdicts on the commands that the goals take into account */
     private void move(List<Runnable> due) {
-        new Mover(clusterMap, this::isPresent, this::isOverdue, shortOfDisk)
-                .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
-                .forEach((group, target) -> aim(clusterMap.groupPlacement(group), target));
+        if (Feature.STAND_INS.isOnAt(ClusterVersion.in(clusterMap.settings()))) {
+            new StandIns(clusterMap, roll::isPresent, node -> !roll.mayBeAlive(node), shortOfDisk)
+                    .steps(goals)
+                    .forEach((group, aim) -> aim(clusterMap.groupPlacement(group), aim));
+        }
+        new Mover(clusterMap, roll::isPresent, roll::isOverdue, shortOfDisk)
+                .steps(goals, roll.reviews() - seatsChangedAt < QUIET_REVIEWS)
+                .forEach((group, target) -> aim(clusterMap.groupPlacement(group), new Aim(target)));
         answerWhenShown(due);
     }
 
@@ -375,19 +369,22 @@ final class DirectoryLeader implements Store.Leader {
         return clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.DRAINING)
                 .map(NodeRecord::getNode)
-                .filter(node -> !isOverdue(node))
+                .filter(node -> !roll.isOverdue(node))
                 .filter(node -> clusterMap.groupPlacements().stream()
                         .anyMatch(groupPlacement ->
                                 GroupPlacements.nodesOf(groupPlacement).contains(node)))
                 .collect(Collectors.toSet());
     }
 
-    private void aim(GroupPlacement groupPlacement, List<Integer> target) {
+    private void aim(GroupPlacement groupPlacement, Aim aim) {
+        List<Integer> target = aim.target();
         GroupPlacement.Builder next = groupPlacement.toBuilder();
         boolean moves = !target.equals(groupPlacement.getTargetList());
         if (moves) {
             LOG.info(
-                    "Moving {} from nodes {} to {}",
+                    aim.home().equals(target)
+                            ? "Moving {} from nodes {} to {}"
+                            : "Giving {} a stand-in, so that nodes {} become {}",
                     GroupPlacements.idOf(groupPlacement),
                     groupPlacement.getTargetList(),
                     target);
@@ -395,7 +392,8 @@ final class DirectoryLeader implements Store.Leader {
         if (moves || groupPlacement.getAbsentCount() > 0) {
             next = GroupPlacements.retarget(groupPlacement, target, ledger.nextVersion());
         }
-        next.setUnfinished(!target.equals(goals.get(GroupPlacements.idOf(groupPlacement))));
+        next.clearHome().addAllHome(aim.home().equals(target) ? List.of() : aim.home());
+        next.setUnfinished(!aim.home().equals(goals.get(GroupPlacements.idOf(groupPlacement))));
         if (!next.build().equals(groupPlacement)) {
             ledger.put(next);
         }
@@ -406,13 +404,13 @@ final class DirectoryLeader implements Store.Leader {
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE || seat.getState() == NodeRecord.State.LOST)
                 .toList();
         List<NodeRecord> absent =
-                expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
+                expected.stream().filter(seat -> !roll.isPresent(seat.getNode())).toList();
         // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
         boolean believable = 2 * countActive(absent)
                 <= countActive(expected)
-                        + stillDraining.stream().filter(this::isPresent).count();
+                        + stillDraining.stream().filter(roll::isPresent).count();
         for (NodeRecord seat : absent) {
-            if (believable && isOverdue(seat.getNode())) {
+            if (believable && roll.isOverdue(seat.getNode())) {
                 change(seat.toBuilder().setState(NodeRecord.State.LOST).build());
             }
         }
@@ -424,11 +422,11 @@ final class DirectoryLeader implements Store.Leader {
      */
     private void callOnTheSilent() {
         clusterMap.seats().stream()
-                .filter(seat -> (review + seat.getNode()) % REVIEWS_PER_HEARTBEAT == 0
-                        && !isPresent(seat.getNode())
+                .filter(seat -> (roll.reviews() + seat.getNode()) % REVIEWS_PER_HEARTBEAT == 0
+                        && !roll.isPresent(seat.getNode())
                         && clusterMap.keepsItsAddress(seat))
                 // Active nodes first get the time to find a new leader by themselves.
-                .filter(seat -> seat.getState() != NodeRecord.State.ACTIVE || review > 2 * REVIEWS_PER_HEARTBEAT)
+                .filter(seat -> seat.getState() != NodeRecord.State.ACTIVE || roll.reviews() > 2 * REVIEWS_PER_HEARTBEAT)
                 .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
     }
 
@@ -439,38 +437,6 @@ final class DirectoryLeader implements Store.Leader {
     }
 
     private Optional<Release> releaseOf(int node) {
-        return Optional.ofNullable(releases.get(node)).filter(_ -> isPresent(node));
-    }
-
-    private boolean isPresent(int node) {
-        return heard.containsKey(node) && silentReviews(node) < ABSENT_REVIEWS;
-    }
-
-    /** Also true early in a term, before a node has found this leader. */
-    private boolean mayBeAlive(int node) {
-        return clusterMap.stateOf(node) != NodeRecord.State.GONE && silentReviews(node) < ABSENT_REVIEWS;
-    }
-
-    /** Whether it has been silent for so long that its replicas are to be rebuilt. */
-    private boolean isOverdue(int node) {
-        return silentReviews(node) > ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT
-                && silenceOf(node).compareTo(repairAfter.get()) > 0;
-    }
-
-    private Duration silenceOf(int node) {
-        return period().multipliedBy(silentReviews(node))
-                .plusMillis(heard.containsKey(node) ? 0 : inheritedSilenceMillis.getOrDefault(node, 0L));
-    }
-
-    private long silentReviews(int node) {
-        return review - heardOf(node).review;
-    }
-
-    private Heard heardOf(int node) {
-        return heard.getOrDefault(node, new Heard(0, 0));
-    }
-
-    private Duration period() {
-        return HeartbeatSender.heartbeatPeriod(clusterMap).dividedBy(REVIEWS_PER_HEARTBEAT);
+        return Optional.ofNullable(releases.get(node)).filter(_ -> roll.isPresent(node));
     }
 }

@@ -26,9 +26,12 @@ public final class FounderAgreement {
     /** The founders that are neither draining, drained nor gone. A lost one has no say in the first settings, since it may never return. */
     private final List<NodeRecord> founders;
 
-    private FounderAgreement(ClusterMap clusterMap, Stream<NodeRecord> seats) {
+    private final List<NodeRecord> seats;
+
+    private FounderAgreement(ClusterMap clusterMap, Stream<NodeRecord> all) {
         this.clusterMap = clusterMap;
-        this.founders = seats.limit(clusterMap.founding().founders().size())
+        this.seats = all.toList();
+        this.founders = seats.stream().limit(clusterMap.founding().founders().size())
                 .filter(seat -> !clusterMap.hasRetired(seat.getNode()))
                 .filter(seat -> seat.getState() != NodeRecord.State.LOST || isReached(clusterMap))
                 .toList();
@@ -66,6 +69,9 @@ public final class FounderAgreement {
 
     private static NodeRecord seatWith(NodeRecord before, Declaration declaration) {
         NodeRecord.Builder seat = before.toBuilder().setDeclared(true).clearOptions();
+        if (declaration.hasProfile()) {
+            seat.setProfile(declaration.getProfile());
+        }
         for (Option option : declaration.getOptionsList()) {
             if (option.getOrigin() != Option.Origin.INHERITED) {
                 seat.putOptions(
@@ -114,10 +120,23 @@ public final class FounderAgreement {
                 .map(name -> name + " (" + camps(name) + ")")
                 .toList();
         return differing.isEmpty()
-                ? Optional.empty()
+                ? sharedMachine()
                 : Optional.of(("The founders were started with different values of %s, so the cluster has no settings"
                                 + " yet. Correct the options, and restart the founders that were wrong.")
                         .formatted(String.join(", ", differing)));
+    }
+
+    /** The founding map is the same whatever the machines. So the groups, which have taken no order yet, first move apart. */
+    private Optional<String> sharedMachine() {
+        List<Location> locations = seats.stream().map(seat -> Location.of(seat.getProfile())).toList();
+        return clusterMap.groupPlacements().stream()
+                .map(group -> group.getRecorded().getVotersList())
+                .filter(voters -> !Location.areOnSeparateMachines(voters.stream().map(locations::get).toList()))
+                .findFirst()
+                .map(voters -> ("Nodes %s hold the copies of one shard, and two of them are on one machine. The cluster opens once"
+                                + " it has moved them apart, for which it needs nodes on three machines. To try it on fewer, give"
+                                + " each node a --machine of its own.")
+                        .formatted(voters));
     }
 
     /** As in "nodes [0, 2] against [1]". */

@@ -28,15 +28,22 @@ public final class GroupPlacements {
                 .toList();
     }
 
-    /** Its nodes, and any that it may have added without the map's knowledge. A replica that starts would wait for those. */
+    /** Its nodes, and any that it may have added without the map's knowledge. A replica that starts would wait for those. Also the one that a stand-in stands for. */
     public static List<Integer> nodesNeededBy(GroupPlacement groupPlacement) {
-        return Stream.concat(nodesOf(groupPlacement).stream(), stillDropped(groupPlacement).stream())
+        return Stream.of(nodesOf(groupPlacement), stillDropped(groupPlacement), groupPlacement.getHomeList())
+                .flatMap(List::stream)
+                .distinct()
                 .toList();
     }
 
-    /** Its target, without the nodes that have yet to copy it and have no room for that. */
+    /** Where its copies belong. That is its target, but with the silent node in place of any stand-in. */
+    public static List<Integer> homeOf(GroupPlacement groupPlacement) {
+        return groupPlacement.getHomeCount() > 0 ? groupPlacement.getHomeList() : groupPlacement.getTargetList();
+    }
+
+    /** Its {@linkplain #homeOf home}, without the nodes that have yet to copy it and have no room for that. */
     static List<Integer> targetWithRoom(GroupPlacement groupPlacement, Set<Integer> shortOfDisk) {
-        return groupPlacement.getTargetList().stream()
+        return homeOf(groupPlacement).stream()
                 .filter(node -> !shortOfDisk.contains(node)
                         || groupPlacement.getRecorded().getVotersList().contains(node))
                 .toList();
@@ -87,6 +94,7 @@ public final class GroupPlacements {
     static Assignment assignmentOf(GroupPlacement groupPlacement) {
         return new Assignment(
                 groupPlacement.getTargetList(),
+                homeOf(groupPlacement),
                 groupPlacement.getPlan(),
                 groupPlacement.getRecorded(),
                 !stillDropped(groupPlacement).isEmpty(),

@@ -34,13 +34,13 @@ final class LeaderSpread {
      * A group's first node stays first unless that is uneven.
      *
      * @param totals the groups of all services that each node leads, to which it adds its own
-     * @param zones of the nodes that may swap replicas, where no order of the groups' nodes is even
+     * @param locations of the nodes that may swap replicas, where no order of the groups' nodes is even
      */
-    static LeaderSpread plan(List<List<Integer>> current, int[] totals, SortedMap<Integer, String> zones) {
+    static LeaderSpread plan(List<List<Integer>> current, int[] totals, SortedMap<Integer, Location> locations) {
         LeaderSpread spread = new LeaderSpread(current, totals);
         boolean moved;
         do {
-            moved = spread.even(node -> spread.ledBy(node).size()) || spread.swapReplicas(zones);
+            moved = spread.even(node -> spread.ledBy(node).size()) || spread.swapReplicas(locations);
         } while (moved);
         return spread;
     }
@@ -89,10 +89,10 @@ final class LeaderSpread {
      * A node of a large zone holds so few replicas that no chain may reach it. It then trades places with a node of its zone that one
      * does reach, which leaves every count of replicas as it was.
      */
-    private boolean swapReplicas(SortedMap<Integer, String> zones) {
-        int share = Math.ceilDiv(groups.size(), Math.max(1, zones.size()));
+    private boolean swapReplicas(SortedMap<Integer, Location> locations) {
+        int share = Math.ceilDiv(groups.size(), Math.max(1, locations.size()));
         List<Integer> spare = led.keySet().stream()
-                .filter(node -> zones.containsKey(node) && ledBy(node).size() < share)
+                .filter(node -> locations.containsKey(node) && ledBy(node).size() < share)
                 .toList();
         Queue<Integer> queue = new ArrayDeque<>(
                 led.keySet().stream().filter(node -> ledBy(node).size() > share).toList());
@@ -102,7 +102,7 @@ final class LeaderSpread {
                 for (int member : group) {
                     if (spare.stream()
                             .anyMatch(node ->
-                                    Objects.equals(zones.get(node), zones.get(member)) && swap(group, member, node))) {
+                                    swap(group, member, node, locations))) {
                         return true;
                     }
                     if (reached.add(member)) {
@@ -115,9 +115,14 @@ final class LeaderSpread {
     }
 
     /** The member takes a place in which the newcomer only followed. False if there is none. */
-    private boolean swap(List<Integer> group, int member, int newcomer) {
+    private boolean swap(List<Integer> group, int member, int newcomer, Map<Integer, Location> locations) {
+        Location from = locations.get(member);
+        Location to = locations.get(newcomer);
+        if (from == null || to == null || !from.zone().equals(to.zone()) || !fits(to, group, member, locations)) {
+            return false;
+        }
         for (List<Integer> other : groups) {
-            if (other.indexOf(newcomer) > 0 && !other.contains(member)) {
+            if (other.indexOf(newcomer) > 0 && !other.contains(member) && fits(from, other, newcomer, locations)) {
                 other.set(other.indexOf(newcomer), member);
                 uncount(group);
                 group.set(group.indexOf(member), newcomer);
@@ -126,6 +131,14 @@ final class LeaderSpread {
             }
         }
         return false;
+    }
+
+    private static boolean fits(Location location, List<Integer> group, int leaving, Map<Integer, Location> locations) {
+        return group.stream()
+                .filter(node -> node != leaving)
+                .map(locations::get)
+                .filter(Objects::nonNull)
+                .noneMatch(location::sharesMachineWith);
     }
 
     private void passAlong(Map<Integer, Pass> chain, int end) {

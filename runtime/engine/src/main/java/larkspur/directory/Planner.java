@@ -3,6 +3,8 @@ package larkspur.directory;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -12,8 +14,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.replication.GroupId;
@@ -42,6 +44,7 @@ final class Planner {
                                 .map(groupPlacement -> hot.getOrDefault(GroupPlacements.idOf(groupPlacement), 1))
                                 .toList(),
                         hosts(clusterMap, groupPlacements.getFirst().getService(), shortOfDisk, stillDraining),
+                        clusterMap.hasHadEnoughMachines(groupPlacements.getFirst().getService()),
                         held))
                 .toList();
         exhaust(replicas, ReplicaSpread::evenTotals);
@@ -51,7 +54,7 @@ final class Planner {
                         replicas.get(service).groups(),
                         led,
                         shortOfDisk.isEmpty() && hot.isEmpty()
-                                ? zonesOfActive(clusterMap, services.get(service))
+                                ? locationsOfActive(clusterMap, services.get(service))
                                 : new TreeMap<>()))
                 .toList();
         exhaust(leaders, LeaderSpread::evenTotals);
@@ -75,24 +78,24 @@ final class Planner {
         List<List<Integer>> targets = groupPlacements.stream()
                 .map(groupPlacement -> GroupPlacements.targetWithRoom(groupPlacement, shortOfDisk))
                 .toList();
-        SortedMap<Integer, String> zones = zonesOfActive(clusterMap, groupPlacements);
+        SortedMap<Integer, Location> active = locationsOfActive(clusterMap, groupPlacements);
         boolean calm = shortOfDisk.isEmpty()
                 && hot.isEmpty()
                 && targets.stream()
                         .flatMap(List::stream)
                         .allMatch(node ->
-                                zones.containsKey(node) || clusterMap.stateOf(node) == NodeRecord.State.DRAINING);
-        return calm && zones.size() % Founding.COPIES == 0 ? Trios.regroup(targets, zones) : targets;
+                                active.containsKey(node) || clusterMap.stateOf(node) == NodeRecord.State.DRAINING);
+        return calm && active.size() % Founding.COPIES == 0 ? Trios.regroup(targets, active) : targets;
     }
 
-    private static SortedMap<Integer, String> zonesOfActive(
+    private static SortedMap<Integer, Location> locationsOfActive(
             ClusterMap clusterMap, List<GroupPlacement> groupPlacements) {
-        SortedMap<Integer, String> zones = new TreeMap<>();
+        SortedMap<Integer, Location> locations = new TreeMap<>();
         clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
                         && clusterMap.serves(seat, groupPlacements.getFirst().getService()))
-                .forEach(seat -> zones.put(seat.getNode(), seat.getProfile().getZone()));
-        return zones;
+                .forEach(seat -> locations.put(seat.getNode(), clusterMap.locationOf(seat.getNode())));
+        return locations;
     }
 
     /** A drain waits while the active nodes are too few for every copy. */
@@ -104,12 +107,20 @@ final class Planner {
         List<NodeRecord> active = serving.stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
                 .toList();
-        Stream<NodeRecord> standIns = serving.stream()
-                .filter(seat -> stillDraining.contains(seat.getNode()))
-                .limit(Math.max(0, Founding.COPIES - active.size()));
-        return Stream.concat(active.stream(), standIns)
+        List<NodeRecord> hosts = new ArrayList<>(active);
+        ToLongFunction<List<NodeRecord>> places = seats -> clusterMap.countPlaces(service, seats.stream());
+        for (NodeRecord seat : serving) {
+            if (stillDraining.contains(seat.getNode())) {
+                long before = places.applyAsLong(hosts);
+                hosts.add(seat);
+                if (before >= Founding.COPIES || places.applyAsLong(hosts) == before) {
+                    hosts.removeLast();
+                }
+            }
+        }
+        return hosts.stream()
                 .map(seat -> new ReplicaSpread.Host(
-                        seat.getNode(), seat.getProfile().getZone(), !shortOfDisk.contains(seat.getNode())))
+                        seat.getNode(), clusterMap.locationOf(seat.getNode()), !shortOfDisk.contains(seat.getNode())))
                 .toList();
     }
 
@@ -127,11 +138,12 @@ final class Planner {
             return groupPlacement.getTargetList();
         }
         // With nowhere else to go, a replica stays on a node that may come back.
-        Stream<Integer> kept = groupPlacement.getTargetList().stream()
-                .filter(node -> clusterMap.stateOf(node) != NodeRecord.State.GONE);
-        return Stream.concat(spread.stream(), kept)
-                .distinct()
-                .limit(Founding.COPIES)
-                .toList();
+        List<Integer> goal = new ArrayList<>(spread);
+        List<Integer> kept = new ArrayList<>(GroupPlacements.homeOf(groupPlacement));
+        kept.removeIf(node -> spread.contains(node) || clusterMap.stateOf(node) == NodeRecord.State.GONE);
+        kept.sort(Comparator.comparing(node ->
+                spread.stream().map(clusterMap::locationOf).anyMatch(clusterMap.locationOf(node)::sharesMachineWith)));
+        kept.stream().limit(Founding.COPIES - spread.size()).forEach(goal::add);
+        return List.copyOf(goal);
     }
 }

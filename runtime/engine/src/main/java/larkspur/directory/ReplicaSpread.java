@@ -14,22 +14,21 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads one service's replicas over its nodes, moving as few as it can. Zones come first, then an even count. Among equals
+ * Spreads one service's replicas over its nodes, moving as few as it can. Machines come first, then zones, and then an even count. Among equals
  * it takes the node that already shares most with the group's others, because each further peer costs a packet every tick.
  */
 final class ReplicaSpread {
     /** A node that may hold replicas. */
     static final class Host {
         private final int node;
-        private final String zone;
+        private final Location location;
         private final boolean takesMore;
         private final Map<Host, Integer> shared = new HashMap<>();
         private int load;
 
-        /** @param zone empty for a zone of its own */
-        Host(int node, String zone, boolean takesMore) {
+        Host(int node, Location location, boolean takesMore) {
             this.node = node;
-            this.zone = zone;
+            this.location = location;
             this.takesMore = takesMore;
         }
     }
@@ -45,12 +44,14 @@ final class ReplicaSpread {
     private final List<Host> hosts;
     private final List<List<Host>> groups = new ArrayList<>();
     private final IdentityHashMap<List<Host>, Integer> weights = new IdentityHashMap<>();
+    private final boolean separatesMachines;
     private final int[] totals;
     private final int least;
     private final int most;
 
-    private ReplicaSpread(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, int[] totals) {
+    private ReplicaSpread(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, boolean separatesMachines, int[] totals) {
         this.hosts = hosts;
+        this.separatesMachines = separatesMachines;
         this.totals = totals;
         Map<Integer, Host> byNode = new HashMap<>();
         hosts.forEach(host -> byNode.put(host.node, host));
@@ -67,12 +68,13 @@ final class ReplicaSpread {
 
     /**
      * @param weights how many each group counts as. One that counts as several moves only to be repaired, and the others make way
+     * @param separatesMachines a group stays short rather than get a second replica on one machine
      * @param totals the replicas of all services, by node, to which it adds its own
      */
-    static ReplicaSpread plan(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, int[] totals) {
-        ReplicaSpread spread = new ReplicaSpread(current, weights, hosts, totals);
+    static ReplicaSpread plan(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, boolean separatesMachines, int[] totals) {
+        ReplicaSpread spread = new ReplicaSpread(current, weights, hosts, separatesMachines, totals);
         spread.groups.forEach(spread::fill);
-        spread.groups.forEach(spread::separateZones);
+        spread.groups.forEach(spread::separate);
         spread.shift(from -> from.load > spread.most, (_, to) -> to.load < spread.most);
         boolean moved;
         do {
@@ -99,7 +101,7 @@ final class ReplicaSpread {
 
     private void fill(List<Host> group) {
         while (group.size() < Founding.COPIES) {
-            Host best = best(group, null, (_, _) -> true);
+            Host best = best(group, null, (_, to) -> !separatesMachines || group.stream().noneMatch(other -> other.location.sharesMachineWith(to.location)));
             if (best == null) {
                 return;
             }
@@ -107,7 +109,7 @@ final class ReplicaSpread {
         }
     }
 
-    private void separateZones(List<Host> group) {
+    private void separate(List<Host> group) {
         for (Host from : List.copyOf(group).reversed()) {
             int crowd = crowding(group, from, from);
             if (crowd > 0) {
@@ -120,7 +122,7 @@ final class ReplicaSpread {
         return shift(heavy, worthwhile) || relay(heavy, worthwhile);
     }
 
-    /** Where zones forbid every direct move, passes one replica's worth along the shortest chain of hosts. */
+    /** Where zones or machines forbid every direct move, passes one replica's worth along the shortest chain of hosts. */
     private boolean relay(Predicate<Host> heavy, BiPredicate<Host, Host> worthwhile) {
         Map<Host, List<Integer>> held = new HashMap<>();
         for (int group = 0; group < groups.size(); group++) {
@@ -217,14 +219,14 @@ final class ReplicaSpread {
             shared += other.equals(from) ? 0 : other.shared.getOrDefault(host, 0);
         }
         long fullness = host.load < least ? 0 : host.load;
-        return ((long) crowding(group, from, host) << 60) + (fullness << 40) - ((long) shared << 20) - host.load;
+        return ((long) crowding(group, from, host) << 58) + (fullness << 40) - ((long) shared << 20) - host.load;
     }
 
-    /** How many of the group, the one that leaves aside, are in the host's zone. */
+    /** How close the host is to the group, the one that leaves aside. */
     private static int crowding(List<Host> group, @Nullable Host leaving, Host host) {
         int count = 0;
         for (Host other : group) {
-            count += !other.equals(leaving) && !host.zone.isEmpty() && other.zone.equals(host.zone) ? 1 : 0;
+            count += other.equals(leaving) ? 0 : host.location.closenessTo(other.location);
         }
         return count;
     }

@@ -1,5 +1,9 @@
 package larkspur.directory;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,12 +26,10 @@ final class Trios {
 
     /**
      * Keeps the nodes together that share most already. It changes nothing unless all nodes fit into trios.
-     *
-     * @param zones of the nodes, empty for one that names none
      */
-    static List<List<Integer>> regroup(List<List<Integer>> groups, SortedMap<Integer, String> zones) {
-        List<List<Integer>> trios = form(groups, zones);
-        if (trios.isEmpty() || trios.size() * Founding.COPIES < zones.size()) {
+    static List<List<Integer>> regroup(List<List<Integer>> groups, SortedMap<Integer, Location> locations) {
+        List<List<Integer>> trios = form(groups, locations);
+        if (trios.isEmpty() || trios.size() * Founding.COPIES < locations.size()) {
             return groups;
         }
         Map<Integer, Integer> trioOf = new HashMap<>();
@@ -58,12 +60,12 @@ final class Trios {
                 .toList();
     }
 
-    private static List<List<Integer>> form(List<List<Integer>> groups, SortedMap<Integer, String> zones) {
+    private static List<List<Integer>> form(List<List<Integer>> groups, SortedMap<Integer, Location> locations) {
         Map<Integer, Map<Integer, Integer>> shared = new HashMap<>();
         groups.forEach(group -> group.forEach(node -> group.forEach(
                 other -> shared.computeIfAbsent(node, _ -> new HashMap<>()).merge(other, 1, Integer::sum))));
         // Those with the fewest peers go first, so that no sound trio is broken up.
-        List<Integer> free = new ArrayList<>(zones.keySet());
+        List<Integer> free = new ArrayList<>(locations.keySet());
         free.sort(Comparator.comparingInt(
                 node -> shared.containsKey(node) ? shared.get(node).size() : Integer.MAX_VALUE));
         List<List<Integer>> trios = new ArrayList<>();
@@ -73,13 +75,21 @@ final class Trios {
                 Map<Integer, Integer> ties = new HashMap<>();
                 trio.forEach(member -> shared.getOrDefault(member, Map.of())
                         .forEach((node, count) -> ties.merge(node, count, Integer::sum)));
-                List<String> taken = trio.stream()
-                        .map(member -> zones.getOrDefault(member, ""))
-                        .filter(zone -> !zone.isEmpty())
-                        .toList();
+                // A machine with a third of the remaining nodes must be in every trio, or its last nodes would be left over.
+                Map<String, Long> left = free.stream()
+                        .map(node -> requireNonNull(locations.get(node)).machine())
+                        .filter(machine -> !machine.isEmpty())
+                        .collect(groupingBy(machine -> machine, counting()));
                 Optional<Integer> next = free.stream()
-                        .filter(node -> !taken.contains(zones.getOrDefault(node, "")))
-                        .max(Comparator.comparingInt(node -> ties.getOrDefault(node, 0)));
+                        .filter(node -> trio.stream()
+                                .allMatch(member -> requireNonNull(locations.get(member))
+                                                .closenessTo(requireNonNull(locations.get(node)))
+                                        == 0))
+                        .max(Comparator.<Integer, Boolean>comparing(node -> Founding.COPIES
+                                                * left.getOrDefault(
+                                                        requireNonNull(locations.get(node)).machine(), 0L)
+                                        >= free.size() + trio.size())
+                                .thenComparingInt(node -> ties.getOrDefault(node, 0)));
                 if (next.isEmpty()) {
                     return trios;
                 }

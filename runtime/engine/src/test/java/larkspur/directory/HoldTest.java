@@ -44,6 +44,7 @@ class HoldTest {
         town.run(2);
         SimulatedDisk earlier = town.cluster.disk(AWAY).backUp();
         List.of("log", "log-id", "stores").forEach(earlier::delete);
+        town.awaitRepairOf(DEAD, AWAY);
         awaitMembers(
                 AWAY,
                 members -> members.getVotersList().equals(List.of(LEADER, AWAY))

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
@@ -200,6 +201,78 @@ class PlannerTest {
         settle(clusterMap);
         assertEven(clusterMap);
         distinct.run();
+    }
+
+    private static void seatOnMachines(ClusterMap clusterMap, int nodes, IntFunction<String> machine) {
+        for (int node = 0; node < nodes; node++) {
+            clusterMap.put(NodeRecord.newBuilder()
+                    .setNode(node)
+                    .setProfile(Profile.newBuilder().setUrl("http://" + machine.apply(node) + ":" + (8080 + node)))
+                    .build());
+        }
+    }
+
+    private static void setState(ClusterMap clusterMap, int from, int to, NodeRecord.State state) {
+        IntStream.range(from, to)
+                .forEach(node -> clusterMap.put(clusterMap.seats().get(node).toBuilder().setState(state).build()));
+    }
+
+    private static void assertOnSeparateMachines(ClusterMap clusterMap) {
+        assertThat(allTargets(clusterMap)).allMatch(nodes -> nodes.size() == 3 && clusterMap.areOnSeparateMachines(nodes));
+    }
+
+    @Test
+    void wholeMachinesGetEvenSharesInTriosThatSpanThree() {
+        for (int machines = 3; machines <= 12; machines++) {
+            for (int each : List.of(2, 3, 6)) {
+                ClusterMap clusterMap = founded(3, 2 * machines * each);
+                seatOnMachines(clusterMap, machines * each, node -> "host" + node / each);
+                settle(clusterMap);
+                assertOnSeparateMachines(clusterMap);
+                assertEven(clusterMap, targets(clusterMap));
+                assertThat(settle(clusterMap)).isZero();
+                if (machines * each % 3 == 0) {
+                    assertThat(mostPeers(clusterMap)).as("%d machines of %d", machines, each).isEqualTo(2);
+                }
+            }
+        }
+    }
+
+    @Test
+    void machinesOfAnySizesNeverGetTwoReplicasOfAGroup() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int run = 0; run < 500; run++) {
+            ClusterMap clusterMap = founded(3, random.nextInt(1, 25));
+            seatOnMachines(clusterMap, random.nextInt(4, 15), node -> "host" + (node < 3 ? node : random.nextInt(5)));
+            settle(clusterMap);
+            assertOnSeparateMachines(clusterMap);
+            assertThat(settle(clusterMap)).isZero();
+        }
+    }
+
+    @Test
+    void theThirdOfThreeMachinesIsNotRebuiltOnTheOtherTwo() {
+        ClusterMap clusterMap = founded(3, 24);
+        seatOnMachines(clusterMap, 12, node -> "host" + node / 4);
+        settle(clusterMap);
+
+        setState(clusterMap, 0, 4, NodeRecord.State.LOST);
+        assertThat(settle(clusterMap)).isZero();
+        assertOnSeparateMachines(clusterMap);
+        assertThat(Commands.judge(clusterMap, Command.newBuilder().setDrain(4).build())).isInstanceOf(Commands.Refused.class);
+    }
+
+    @Test
+    void aClusterOnTwoMachinesKeepsThreeCopiesUntilAThirdTakesOne() {
+        ClusterMap clusterMap = founded(6, 24);
+        seatOnMachines(clusterMap, 6, node -> "host" + node / 3);
+        setState(clusterMap, 0, 1, NodeRecord.State.LOST);
+        settle(clusterMap);
+        assertThat(allTargets(clusterMap)).allSatisfy(nodes -> assertThat(nodes).hasSize(3).doesNotContain(0));
+
+        seatOnMachines(clusterMap, 9, node -> "host" + node / 3);
+        settle(clusterMap);
+        assertOnSeparateMachines(clusterMap);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
+import larkspur.storage.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,14 @@ final class Appender {
         boolean rows = nextIndex == 1
                 && (log.checkpointIndex() > LONG_HISTORY_ENTRIES || log.checkpointedBytes() > LONG_HISTORY_BYTES);
         return Math.max(log.base().index(), rows ? log.checkpointIndex() : 0);
+    }
+
+    /** A heartbeat for a learner that is to hold no data. Every log matches it, and it commits nothing. */
+    Raft.Append.Builder withoutEntries(int learner, long query) {
+        forget(learner);
+        return Raft.Append.newBuilder()
+                .setEcho(RaftMessages.echo(query, ++lastFlow))
+                .setPrevious(Positions.write(Position.START));
     }
 
     /** Null if it would only bring news of a commit, which can wait for the next entry or heartbeat. */

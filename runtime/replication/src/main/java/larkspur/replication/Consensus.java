@@ -478,6 +478,12 @@ final class Consensus {
         }
         // The appender does the flow control, so MicroRaft need not wait for a reply.
         follower(to).resetRequestBackoff();
+        if (!group.isToHoldData(to)) {
+            if (heartbeat) {
+                send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(appender.withoutEntries(to, query)));
+            }
+            return;
+        }
         Raft.Append.Builder append = appender.append(to, follower(to).nextIndex(), query, heartbeat);
         if (append != null) {
             send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(append.setCommitIndex(commitIndex())));

@@ -36,6 +36,11 @@ final class Group {
                 && !Memberships.includes(members(), self);
     }
 
+    /** False for a stand-in, also once it is about to leave. */
+    boolean isToHoldData(int node) {
+        return assignment.home().contains(node) || members().getVotersList().contains(node);
+    }
+
     Membership members() {
         return roster.effective();
     }

@@ -176,7 +176,7 @@ final class LeaderTerm {
         if (rank == 0) {
             return null;
         }
-        List<Integer> target = group.assignment().target();
+        List<Integer> target = group.assignment().wantedVoters();
         List<Integer> voters = group.members().getVotersList();
         // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
         if (!voters.containsAll(target) && voters.size() <= target.size()) {
@@ -184,7 +184,7 @@ final class LeaderTerm {
         }
         // A node that is to leave the group must hand on, even if all that stay are slower.
         boolean mayStay = rank < target.size() || target.stream().anyMatch(this::isFit);
-        for (int node : target.subList(0, rank)) {
+        for (int node : target.subList(0, Math.min(rank, target.size()))) {
             // One that knows better might hand straight back, and the group would never serve.
             if (voters.contains(node)
                     && followers.isCaughtUp(node)

@@ -74,7 +74,7 @@ function zones(nodes) {
     .join(" · ");
 }
 
-function moves({ groups, moving, repairing, degraded }) {
+function moves({ groups, moving, repairing, waiting = 0, degraded }) {
   if (groups.length === 0) {
     return section(
       "Moves",
@@ -84,9 +84,9 @@ function moves({ groups, moving, repairing, degraded }) {
   const nodes = (numbers) => numbers.join(", ") || "–";
   const rows = table(groups, (group) => `${group.service} ${group.shard}`, {
     Group: (group) => `${group.service} ${group.shard}`,
-    State: (group) => badge({ degraded: "bad", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
+    State: (group) => badge({ degraded: "bad", waiting: "warn", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
     "On nodes": (group) => nodes(group.voters),
-    "Copying to": (group) => nodes(group.learners),
+    "Copying to": (group) => (group.state === "waiting" ? "–" : nodes(group.learners)),
     Target: (group) => {
       const unchanged =
         group.state === "moving" &&
@@ -98,7 +98,7 @@ function moves({ groups, moving, repairing, degraded }) {
   return section(
     "Moves",
     rows,
-    `${counted(moving, "group")} moving · ${number(repairing)} repairing · ${number(degraded)} degraded`,
+    `${counted(moving, "group")} moving · ${number(repairing)} repairing · ${number(waiting)} waiting · ${number(degraded)} degraded`,
   );
 }
 

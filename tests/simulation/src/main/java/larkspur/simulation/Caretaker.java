@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.api.Topology;
 import larkspur.directory.Directory;
+import larkspur.directory.Location;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Profile;
@@ -59,7 +60,7 @@ final class Caretaker {
         loop.schedule(ROUND, this::makeRound);
     }
 
-    /** Starts a new node that is like this one: in its zone, and for its services. */
+    /** Starts a new node that is like this one: in its zone, on any machine that it names, and for its services. */
     void addLike(Profile model) {
         String host = "joiner" + applications++ + ".invalid";
         joiners.put(
@@ -190,7 +191,7 @@ final class Caretaker {
                     // An old map may show an earlier drain. Like `nodes drain`, it goes by the answer to a command.
                     act(node, Topology.Action.DRAIN, through);
                 } else if (lacksRoomFor(node)) {
-                    addLike(fleet.profile(node));
+                    addLike(fleet.profile(node).toBuilder().clearMachine().build());
                 }
             }
             case FORGOTTEN -> {
@@ -215,7 +216,7 @@ final class Caretaker {
                 .filter(other -> wishFor(other) == Wish.ACTIVE)
                 .map(fleet::profile)
                 .toList();
-        return staying.size() < Layout.COPIES
+        return staying.stream().map(profile -> Location.of(profile).machine()).distinct().count() < Layout.COPIES
                 || fleet.profile(node).getServicesList().stream()
                         .anyMatch(service -> staying.stream()
                                         .filter(other -> other.getServicesList().contains(service))

@@ -32,7 +32,7 @@ enum Fault {
     DRAIN,
     /** For good, with its disk. Another joins in its place, and it may be declared gone. */
     DESTROYED_NODE,
-    /** Every node of a zone loses power. */
+    /** Every node of a zone, or of a machine, loses power. */
     ZONE_OUTAGE,
     /** Two or all three of the directory's nodes are killed. */
     DIRECTORY_OUTAGE,

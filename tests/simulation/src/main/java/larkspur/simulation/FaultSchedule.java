@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
 import larkspur.directory.v1.Profile;
@@ -187,7 +188,7 @@ final class FaultSchedule {
                             restart.run();
                         });
             case POWER_LOSS_EVERYWHERE -> outage(fault, fleet.inService(), cluster::losePower);
-            case ZONE_OUTAGE -> zoneOutage(fleet.profile(node).getZone());
+            case ZONE_OUTAGE -> domainOutage(fleet.profile(node));
             case DIRECTORY_OUTAGE -> {
                 List<Integer> holders =
                         GroupPlacements.nodesOf(fleet.newestMap().groupPlacement(Directory.GROUP));
@@ -358,11 +359,13 @@ final class FaultSchedule {
         return told(fault, " on nodes " + nodes, () -> nodes.forEach(blow), () -> nodes.forEach(fleet::startIfDead));
     }
 
-    private @Nullable Runnable zoneOutage(String zone) {
+    private @Nullable Runnable domainOutage(Profile hit) {
+        Function<Profile, String> domain =
+                !hit.getMachine().isEmpty() && (hit.getZone().isEmpty() || dice.chance(0.5)) ? Profile::getMachine : Profile::getZone;
         List<Integer> nodes = fleet.inService().stream()
-                .filter(node -> fleet.profile(node).getZone().equals(zone))
+                .filter(node -> domain.apply(fleet.profile(node)).equals(domain.apply(hit)))
                 .toList();
-        return zone.isEmpty() ? null : outage(Fault.ZONE_OUTAGE, nodes, cluster::losePower);
+        return domain.apply(hit).isEmpty() ? null : outage(Fault.ZONE_OUTAGE, nodes, cluster::losePower);
     }
 
     private @Nullable Runnable loseDisk(Fault fault, int node, Consumer<SimulatedDisk> loss) {
@@ -447,7 +450,7 @@ final class FaultSchedule {
         }
         Profile.Builder model = fleet.profile(like).toBuilder();
         if (!model.getZone().isEmpty() && dice.chance(0.3)) {
-            model.setZone(Plan.zone(dice.below(4)));
+            model.setZone(Plan.zone(dice.below(4))).clearMachine();
         }
         return told(Fault.JOIN, " like node " + like, () -> caretaker.addLike(model.build()), () -> {});
     }

@@ -167,7 +167,11 @@ final class Fleet {
         lastOptions = options(FeedSettings.NONE);
         MapFile.found(cluster.disk(0), "simulated");
         for (int node = 0; node < plan.zones().size(); node++) {
-            add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());
+            Profile profile = NodeSettings.founder(settings, node).toBuilder()
+                    .setZone(plan.zones().get(node))
+                    .setMachine(plan.machines().get(node))
+                    .build();
+            add(node, profile, News.getDefaultInstance());
         }
     }
 

@@ -14,8 +14,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.GroupPlacements;
+import larkspur.directory.Location;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
+import larkspur.directory.v1.Profile;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.storage.StoreFolder;
@@ -100,9 +102,9 @@ final class Layout {
         if (Collections.max(leaders.values()) > Math.ceilDiv(groupPlacements.size(), pool.size())) {
             flaws.add("the leaders of " + service + " are uneven among " + pool.size() + " nodes: " + leaders);
         }
-        // Zones come before an even count, so only the nodes of one zone are compared.
+        // Zones and machines come before an even count, so only the nodes that share both are compared.
         pool.stream()
-                .collect(groupingBy(node -> fleet.profile(node).getZone(), TreeMap::new, toList()))
+                .collect(groupingBy(node -> domainsOf(fleet.profile(node)), TreeMap::new, toList()))
                 .forEach((zone, nodes) -> {
                     List<Integer> counts = nodes.stream()
                             .map(node -> replicas.getOrDefault(node, 0))
@@ -127,7 +129,7 @@ final class Layout {
         }
         active.stream()
                 .collect(groupingBy(
-                        seat -> seat.getProfile().getZone() + seat.getProfile().getServicesList(),
+                        seat -> domainsOf(seat.getProfile()) + seat.getProfile().getServicesList(),
                         TreeMap::new,
                         toList()))
                 .forEach((kind, alike) -> {
@@ -138,6 +140,10 @@ final class Layout {
         if (plan.serviceNodes().isEmpty() && isEven(active, held) && !isEven(active, led)) {
             flaws.add("the nodes lead " + Arrays.toString(led) + " groups in all");
         }
+    }
+
+    private static String domainsOf(Profile profile) {
+        return (profile.getZone() + " " + profile.getMachine()).strip();
     }
 
     private static boolean isEven(List<NodeRecord> seats, int[] counts) {
@@ -161,6 +167,8 @@ final class Layout {
                             target));
         } else if (target.size() != COPIES || !pool.containsAll(target) || zonesOf(target) != zones) {
             flaws.add(group + " is on nodes " + target + ", and not on three active ones in " + zones + " zones");
+        } else if (!Location.areOnSeparateMachines(target.stream().map(map::locationOf).toList())) {
+            flaws.add(group + " is on nodes " + target + ", of which two share a machine");
         } else {
             Stores.Leadership leader = fleet.cluster().stores(target.getFirst()).leadership(group);
             if (leader == null || leader.node() != target.getFirst()) {

@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ import larkspur.simulators.Provider;
  * enough to reach a deep state.
  *
  * @param zones each founder's, by number. Empty if it names none
+ * @param machines each founder's, likewise. Empty if it has one to itself
  * @param storm how long orders are placed and faults are played
  */
 record Plan(
         List<String> zones,
+        List<String> machines,
         Duration repairAfter,
         int shards,
         Map<String, List<Integer>> serviceNodes,
@@ -60,10 +63,12 @@ record Plan(
         Fault certain = dice.pick(Fault.OF_ANY_SEED);
         int zones = dice.oneOf(0, 0, 0, 2, 3, 3, 4);
         boolean inTurn = dice.chance(0.5);
-        return new Plan(
-                numbers(nodes).stream()
-                        .map(node -> zones == 0 ? "" : zone(inTurn ? node % zones : dice.below(zones)))
-                        .toList(),
+        List<String> zoneOfEach = numbers(nodes).stream()
+                .map(node -> zones == 0 ? "" : zone(inTurn ? node % zones : dice.below(zones)))
+                .toList();
+        Plan plan = new Plan(
+                zoneOfEach,
+                Collections.nCopies(nodes, ""),
                 Duration.ofSeconds(dice.oneOf(4, 4, 6, 60)),
                 shards,
                 dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
@@ -81,6 +86,21 @@ record Plan(
                         .distinct()
                         .filter(fault -> fault != Fault.DAMAGED_DISK || !Extra.SEALED_FILES.isIn(seed))
                         .toList());
+        return plan.serviceNodes.isEmpty() && dice.chance(0.5) ? plan.onMachines(machinesFor(zoneOfEach, dice)) : plan;
+    }
+
+    /** The first three founders have different ones, and each other is likely to be on that of an earlier founder of its zone. */
+    private static List<String> machinesFor(List<String> zones, Dice dice) {
+        List<String> machines = new ArrayList<>();
+        for (int node = 0; node < zones.size(); node++) {
+            int like = node < Layout.COPIES ? node : dice.chance(0.7) ? node - Layout.COPIES : dice.below(node);
+            machines.add(like < node && zones.get(like).equals(zones.get(node)) ? machines.get(like) : "m" + node);
+        }
+        return machines;
+    }
+
+    Plan onMachines(List<String> named) {
+        return new Plan(zones, named, repairAfter, shards, serviceNodes, regions, backlogLimit, retryBudget, callTimeout, storage, customers, orders, storm, faults);
     }
 
     /** For a script, which places its own orders and plays its own faults. The services are together. */
@@ -94,6 +114,7 @@ record Plan(
             int customers) {
         return new Plan(
                 zones,
+                Collections.nCopies(zones.size(), ""),
                 Duration.ofMinutes(1),
                 shards,
                 Map.of(),
@@ -119,6 +140,7 @@ record Plan(
     Plan with(Map<String, List<Integer>> servicesApart, List<Fault> kinds) {
         return new Plan(
                 zones,
+                machines,
                 repairAfter,
                 shards,
                 servicesApart,
@@ -136,6 +158,7 @@ record Plan(
     Plan with(Regions several) {
         return new Plan(
                 zones,
+                machines,
                 repairAfter,
                 shards,
                 serviceNodes,
@@ -173,10 +196,11 @@ record Plan(
 
     @Override
     public String toString() {
-        return "%d nodes in zones %s, repair after %d s, %d shards, services %s, %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
+        return "%d nodes in zones %s on machines %s, repair after %d s, %d shards, services %s, %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
                 .formatted(
                         zones.size(),
                         zones,
+                        machines,
                         repairAfter.toSeconds(),
                         shards,
                         serviceNodes.isEmpty() ? "together" : new TreeMap<>(serviceNodes),

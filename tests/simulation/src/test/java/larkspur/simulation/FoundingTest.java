@@ -46,7 +46,25 @@ class FoundingTest {
         });
     }
 
+    @Test
+    void foundersOnTwoMachinesTakeNoOrderUntilAThirdHasItsCopies() {
+        run(List.of("a", "a", "b", "b"), world -> {
+            world.simulation.runFor(Duration.ofSeconds(20));
+            assertThat(FounderAgreement.obstacle(world.fleet.map(0)).orElseThrow())
+                    .contains("two of them are on one machine");
+
+            world.caretaker.addLike(world.fleet.profile(0).toBuilder().setMachine("c").build());
+            world.simulation.runUntil(() -> FounderAgreement.isReached(world.fleet.map(0)), Duration.ofSeconds(20));
+            assertThat(world.fleet.map(0).groupPlacements())
+                    .allMatch(group -> group.getRecorded().getVotersList().contains(4));
+        });
+    }
+
     private static void run(Consumer<World> faults) {
+        run(Collections.nCopies(4, ""), faults);
+    }
+
+    private static void run(List<String> machines, Consumer<World> faults) {
         Plan plan = Plan.scripted(
                 Collections.nCopies(4, ""),
                 1,
@@ -55,7 +73,7 @@ class FoundingTest {
                 Duration.ofSeconds(1),
                 SimulatedCluster.SMALL,
                 11);
-        SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
+        SeedsTest.assertPassed(Run.of(1, plan.onMachines(machines), Plant.NONE, world -> {
             faults.accept(world);
             world.simulation.runUntil(
                     () -> FounderAgreement.isReached(world.fleet.newestMap()), Duration.ofSeconds(90));

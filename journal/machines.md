@@ -1,0 +1,25 @@
+# A machine is a failure domain
+
+## The problem
+
+A node has one loop, so a large machine runs one node for each core. Placement knew only zones. Founders form trios by their numbers, so eight nodes in a row on one machine would have held all three copies of their shards.
+After a lost zone, two copies shared a zone, and nothing kept them off one machine.
+
+## Placement
+
+A node's `Location` is its zone and its machine. The planner had one measure of how crowded a group is, and never moved a replica to where that rose. A shared machine now counts four and a shared zone one, so every
+step of the planner kept its proof that it ends. Only filling a short group has a rule of its own: it stays short rather than share a machine.
+
+That rule would leave a cluster that an earlier release founded on two hosts with two copies after each repair. So it holds only once a cluster has had three machines, gone ones included.
+
+The default is worked out from the URL by whoever reads the map, and is not stored. So it also covers nodes of release 0.5.0, and needs no cluster version.
+
+## Founding
+
+Every node derives the first map from the number of founders alone, and stored maps are differences from it. Machines that nodes name are known only later.
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| A second founding rule, by the hosts in `nodes` | A restore and every folder's layout would have to name the rule, and it can't know of `--machine` |
+| Refuse a list of founders in the wrong order | The operator would have to interleave 96 URLs, and leftover nodes break even that order |
+| **Found as before, and take no order until the empty groups have moved apart** | Chosen. The first settings already wait for the founders, and now for this too |

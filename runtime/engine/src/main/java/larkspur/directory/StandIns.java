@@ -1,0 +1,115 @@
+package larkspur.directory;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import larkspur.directory.v1.GroupPlacement;
+import larkspur.directory.v1.NodeRecord;
+import larkspur.replication.GroupId;
+
+/**
+ * One round of giving stand-ins to the groups that have a silent node, and of taking them back.
+ *
+ * <p>A replica that starts waits for both other members, so a restart beside a dead node would close the group. A stand-in takes the silent
+ * node's place as a learner that is sent no data, and only answers those starts. The silent node keeps its replica, and gets its place back
+ * when it returns. Nothing is copied until it is lost. See journal/stand-ins.md.
+ *
+ * @param present the node has been heard from lately
+ * @param silent it has not, although it has had the time
+ */
+record StandIns(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Integer> silent, Set<Integer> shortOfDisk) {
+    /** @param home where the group's copies belong. It differs from the target only while that has a stand-in */
+    record Aim(List<Integer> target, List<Integer> home) {
+        Aim(List<Integer> target) {
+            this(target, target);
+        }
+    }
+
+    /** The groups whose target should change now, and to what. */
+    Map<GroupId, Aim> steps(Map<GroupId, List<Integer>> goals) {
+        Map<GroupId, Aim> steps = new LinkedHashMap<>();
+        for (GroupPlacement group : clusterMap.groupPlacements()) {
+            List<Integer> home = GroupPlacements.homeOf(group);
+            if (group.getHomeCount() > 0 || home.stream().anyMatch(silent)) {
+                Aim aim = withStandIn(group, goals.getOrDefault(GroupPlacements.idOf(group), home))
+                        .orElseGet(() -> new Aim(home));
+                if (!aim.target.equals(group.getTargetList())) {
+                    steps.put(GroupPlacements.idOf(group), aim);
+                }
+            }
+        }
+        return steps;
+    }
+
+    private Optional<Aim> withStandIn(GroupPlacement group, List<Integer> goal) {
+        if (group.getHomeCount() > 0) {
+            return keep(group, goal);
+        }
+        List<Integer> voters = group.getRecorded().getVotersList();
+        // A move that is under way is put off, since its new replica would wait for the silent voter too.
+        List<Integer> home = voters.size() == Founding.COPIES
+                ? Stream.concat(group.getTargetList().stream().filter(voters::contains), voters.stream())
+                        .distinct()
+                        .toList()
+                : group.getTargetList();
+        List<Integer> staying = home.stream()
+                .filter(node -> present.test(node) && voters.contains(node))
+                .toList();
+        boolean oneIsAway = home.size() == Founding.COPIES
+                && home.stream().noneMatch(node -> clusterMap.stateOf(node) == NodeRecord.State.GONE)
+                && voters.size() <= Founding.COPIES
+                && staying.size() == Founding.COPIES - 1
+                && home.stream()
+                        .anyMatch(node ->
+                                silent.test(node) && group.getTargetList().contains(node) && isAwaited(node, home, goal));
+        return oneIsAway ? choose(group, staying).map(node -> aim(staying, node, home)) : Optional.empty();
+    }
+
+    /** A new leader of the directory has heard from nobody yet, so only a silence or a word changes anything. */
+    private Optional<Aim> keep(GroupPlacement group, List<Integer> goal) {
+        List<Integer> home = group.getHomeList();
+        List<Integer> staying = group.getTargetList().subList(0, Founding.COPIES - 1);
+        int standIn = group.getTargetList().getLast();
+        if (home.stream().anyMatch(node -> !staying.contains(node) && (present.test(node) || !isAwaited(node, home, goal)))) {
+            return Optional.empty();
+        }
+        return !silent.test(standIn) && clusterMap.stateOf(standIn) == NodeRecord.State.ACTIVE
+                ? Optional.of(new Aim(group.getTargetList(), home))
+                : choose(group, staying).map(node -> aim(staying, node, home));
+    }
+
+    /** A node that is lost or is leaving is waited for only while no node is there to take its replica. */
+    private boolean isAwaited(int node, List<Integer> home, List<Integer> goal) {
+        return clusterMap.stateOf(node) == NodeRecord.State.ACTIVE
+                || goal.contains(node)
+                || goal.stream().filter(other -> !home.contains(other)).allMatch(silent);
+    }
+
+    private static Aim aim(List<Integer> staying, int standIn, List<Integer> home) {
+        List<Integer> target = new ArrayList<>(staying);
+        target.add(standIn);
+        return new Aim(target, home);
+    }
+
+    /** The groups of the same two nodes get the same stand-in, so that those have one new peer. Other pairs get others. */
+    private Optional<Integer> choose(GroupPlacement group, List<Integer> staying) {
+        List<Location> taken = staying.stream().map(clusterMap::locationOf).toList();
+        int turn = staying.stream().mapToInt(node -> node).max().orElseThrow();
+        return clusterMap.seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE && clusterMap.serves(seat, group.getService()))
+                .map(NodeRecord::getNode)
+                .filter(node -> present.test(node) && !shortOfDisk.contains(node) && !staying.contains(node))
+                .filter(node -> taken.stream().noneMatch(clusterMap.locationOf(node)::sharesMachineWith))
+                .min(Comparator.<Integer>comparingInt(node -> taken.stream()
+                                .mapToInt(clusterMap.locationOf(node)::closenessTo)
+                                .sum())
+                        .thenComparingInt(node ->
+                                Math.floorMod(node - turn, clusterMap.seats().size())));
+    }
+}
