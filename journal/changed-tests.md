@@ -783,5 +783,6 @@ The plant only hides the marks, which lets an old copy get further than it could
 ### Machines and stand-ins
 
 - `DirectoryTest.aShortAbsenceMovesNothing` demanded that the map does not change in 5 s of silence, which now brings stand-ins. It demands the same targets afterwards, and that no other node was sent any data.
-- `HoldTest` builds a repair that has reached its learner. It now waits for the repair, since a stand-in brings the same members earlier. One test of `IdentityTest` needs a map that still has a dead voter whom the shard has replaced, and runs at cluster version 5. Their assertions are the same.
+- `HoldTest` builds a repair that has reached its learner. It now waits for the repair, since a stand-in brings the same members earlier. One test of `IdentityTest` needs a map that still has a dead voter whom the shard has replaced, and runs at cluster version 5, as does `LostDisksTest`. Their assertions are the same.
+- The script for a large fleet expected a lost zone to be rebuilt within 55 to 90 s. It now expects no change for two minutes, and a repair within 30 s of a drain.
 - A quarter of the seeds name machines, and run differently than before. `Layout` compares the shares of nodes that have the same zone and the same machine, and also demands three machines for each group.

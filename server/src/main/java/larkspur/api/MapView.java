@@ -79,7 +79,8 @@ public final class MapView {
     public Stream<Topology.Group> sharingAMachine() {
         return map.groups().stream()
                 .filter(group -> !Location.areOnSeparateMachines(group.voters().stream()
-                        .filter(node -> group.voters().size() <= Founding.COPIES || group.target().contains(node))
+                        .filter(node -> group.voters().size() <= Founding.COPIES
+                                || group.target().contains(node))
                         .map(map.nodes()::get)
                         .map(node -> new Location(node.zone(), node.machine()))
                         .toList()));

@@ -167,9 +167,12 @@ final class ClusterJudge {
                         .setCount(1));
         new MapView(map)
                 .sharingAMachine()
-                .forEach(group -> own.raise(Alarm.COPIES_SHARE_MACHINE, "Two copies are on one machine in {count group}.")
-                        .setCount(1)
-                        .setDetail("Losing that machine could lose orders. They move apart once three machines have active nodes."));
+                .forEach(
+                        group -> own.raise(
+                                        Alarm.COPIES_SHARE_MACHINE, "Two copies are on one machine in {count group}.")
+                                .setCount(1)
+                                .setDetail(
+                                        "Losing that machine could lose orders. They move apart once three machines have active nodes."));
         if (nodes.values().stream()
                 .flatMap(Optional::stream)
                 .anyMatch(node -> node.getKnownNodes() > map.nodes().size() || node.getKnownShards() > shards)) {

@@ -106,7 +106,7 @@ final class Rehearsal {
         MDC.put("phase", "rehearsal");
         URI providers = serve(extras::provide);
         List<URI> labels = IntStream.range(0, NODES)
-                .mapToObj(node -> URI.create("http://rehearsal.invalid:" + (1 + node)))
+                .mapToObj(node -> URI.create("http://rehearsal-" + node + ".invalid:1"))
                 .toList();
         Duration hour = Duration.ofHours(1);
         ClusterSettings cluster = new ClusterSettings(

@@ -52,7 +52,11 @@ final class Topologies {
             case GONE -> Topology.State.GONE;
         };
         return new Topology.Node(
-                seat.getNode(), seat.getProfile().getUrl(), seat.getProfile().getZone(), Location.of(seat.getProfile()).machine(), state);
+                seat.getNode(),
+                seat.getProfile().getUrl(),
+                seat.getProfile().getZone(),
+                Location.of(seat.getProfile()).machine(),
+                state);
     }
 
     private static Topology.Group group(GroupPlacement groupPlacement) {

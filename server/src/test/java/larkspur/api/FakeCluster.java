@@ -163,7 +163,11 @@ final class FakeCluster implements Cluster {
                 0,
                 ClusterEndpoints.upTo(states.size()).stream()
                         .map(id -> new Topology.Node(
-                                id, "http://" + id + ".test", id == 0 ? "" : "z" + id, id == 0 ? "" : "m" + id, states.get(id)))
+                                id,
+                                "http://" + id + ".test",
+                                id == 0 ? "" : "z" + id,
+                                id == 0 ? "" : "m" + id,
+                                states.get(id)))
                         .toList(),
                 groups,
                 Topology.Splits.NONE);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import larkspur.api.Topology.Action;
 import larkspur.api.Topology.State;
 import larkspur.transport.HttpResponse;
@@ -23,17 +24,31 @@ class NodesTest {
         addGroup(List.of(0, 1, 2), List.of(0, 1, 4), List.of(), true);
         addGroup(List.of(0, 1, 2), List.of(0, 1), List.of(2), true);
         addGroup(List.of(0, 1, 4), List.of(0, 1, 4), List.of(), false);
+        addGroup(List.of(0, 1, 4), List.of(0, 1), List.of(3), true);
 
         JsonNode answer = json(rig.get("/v1/nodes"));
 
         assertThat(answer.at("/nodes/2")).isEqualTo(json("""
-                {"id": 2, "url": "http://2.test", "zone": "z2", "state": "active", "holds": 3, "target": 4}"""));
+                {"id": 2, "url": "http://2.test", "zone": "z2", "machine": "m2", "state": "active", "holds": 3, "target": 4}"""));
         assertThat(answer.at("/moves/groups")
                         .valueStream()
                         .map(group -> group.get("shard") + group.get("state").asString()))
-                .containsExactly("4degraded", "2repairing", "3repairing", "1moving");
+                .containsExactly("4degraded", "5waiting", "2repairing", "3repairing", "1moving");
         assertThat(answer.at("/moves/repairing").asInt()).isEqualTo(2);
         assertThat(rig.cluster.asked).isEmpty();
+    }
+
+    @Test
+    void findsTheGroupsWithTwoCopiesOnAMachineAndPassesOverAMoveWithinOne() {
+        List<Topology.Node> nodes = IntStream.range(0, 4)
+                .mapToObj(id -> new Topology.Node(id, "", "", "m" + id % 3, State.ACTIVE))
+                .toList();
+        Topology.Group moving = new Topology.Group("orders", 0, List.of(3, 1, 2), List.of(0, 1, 2, 3), List.of(), true);
+        Topology.Group crowded = new Topology.Group("orders", 1, List.of(0, 1, 2), List.of(0, 1, 3), List.of(2), true);
+
+        assertThat(new MapView(new Topology(1, 1, nodes, List.of(moving, crowded), Topology.Splits.NONE))
+                        .sharingAMachine())
+                .containsExactly(crowded);
     }
 
     @Test

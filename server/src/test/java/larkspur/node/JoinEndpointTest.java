@@ -101,12 +101,6 @@ class JoinEndpointTest {
                 List.of("zero.invalid:8180", LISTED, "two.invalid:8180"),
                 URI.create("http://provider.invalid:8080"));
         return new NodeSettings(
-                0,
-                NodeSettings.founder(cluster, 0),
-                Path.of("unused"),
-                "unused",
-                SECRET,
-                Optional.empty(),
-                cluster);
+                0, NodeSettings.founder(cluster, 0), Path.of("unused"), "unused", SECRET, Optional.empty(), cluster);
     }
 }

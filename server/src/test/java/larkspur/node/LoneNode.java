@@ -249,13 +249,7 @@ final class LoneNode {
                 FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
         return new NodeSettings(
-                0,
-                NodeSettings.founder(cluster, 0),
-                Path.of("unused"),
-                "unused",
-                "cluster",
-                poisonCustomer,
-                cluster);
+                0, NodeSettings.founder(cluster, 0), Path.of("unused"), "unused", "cluster", poisonCustomer, cluster);
     }
 
     private static ByteString firstByte(String service, char table) {

@@ -246,7 +246,8 @@ public final class ClusterMap {
     }
 
     boolean areOnSeparateMachines(List<Integer> nodes) {
-        return Location.areOnSeparateMachines(nodes.stream().map(this::locationOf).toList());
+        return Location.areOnSeparateMachines(
+                nodes.stream().map(this::locationOf).toList());
     }
 
     /** False only for a cluster that an earlier release has founded on fewer. Its replicas must share machines, or it would have fewer copies. */

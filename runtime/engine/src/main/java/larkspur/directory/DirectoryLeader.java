@@ -338,7 +338,8 @@ final class DirectoryLeader implements Store.Leader {
                     if (current) {
                         goals = planned;
                         List.copyOf(clusterMap.groupPlacements())
-                                .forEach(group -> aim(group, new Aim(group.getTargetList(), GroupPlacements.homeOf(group))));
+                                .forEach(group ->
+                                        aim(group, new Aim(group.getTargetList(), GroupPlacements.homeOf(group))));
                         move(due);
                     }
                 });
@@ -403,8 +404,9 @@ final class DirectoryLeader implements Store.Leader {
         List<NodeRecord> expected = clusterMap.seats().stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE || seat.getState() == NodeRecord.State.LOST)
                 .toList();
-        List<NodeRecord> absent =
-                expected.stream().filter(seat -> !roll.isPresent(seat.getNode())).toList();
+        List<NodeRecord> absent = expected.stream()
+                .filter(seat -> !roll.isPresent(seat.getNode()))
+                .toList();
         // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
         boolean believable = 2 * countActive(absent)
                 <= countActive(expected)
@@ -426,7 +428,8 @@ final class DirectoryLeader implements Store.Leader {
                         && !roll.isPresent(seat.getNode())
                         && clusterMap.keepsItsAddress(seat))
                 // Active nodes first get the time to find a new leader by themselves.
-                .filter(seat -> seat.getState() != NodeRecord.State.ACTIVE || roll.reviews() > 2 * REVIEWS_PER_HEARTBEAT)
+                .filter(seat ->
+                        seat.getState() != NodeRecord.State.ACTIVE || roll.reviews() > 2 * REVIEWS_PER_HEARTBEAT)
                 .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
     }
 

@@ -31,7 +31,8 @@ public final class FounderAgreement {
     private FounderAgreement(ClusterMap clusterMap, Stream<NodeRecord> all) {
         this.clusterMap = clusterMap;
         this.seats = all.toList();
-        this.founders = seats.stream().limit(clusterMap.founding().founders().size())
+        this.founders = seats.stream()
+                .limit(clusterMap.founding().founders().size())
                 .filter(seat -> !clusterMap.hasRetired(seat.getNode()))
                 .filter(seat -> seat.getState() != NodeRecord.State.LOST || isReached(clusterMap))
                 .toList();
@@ -128,15 +129,18 @@ public final class FounderAgreement {
 
     /** The founding map is the same whatever the machines. So the groups, which have taken no order yet, first move apart. */
     private Optional<String> sharedMachine() {
-        List<Location> locations = seats.stream().map(seat -> Location.of(seat.getProfile())).toList();
+        List<Location> locations =
+                seats.stream().map(seat -> Location.of(seat.getProfile())).toList();
         return clusterMap.groupPlacements().stream()
                 .map(group -> group.getRecorded().getVotersList())
-                .filter(voters -> !Location.areOnSeparateMachines(voters.stream().map(locations::get).toList()))
+                .filter(voters -> !Location.areOnSeparateMachines(
+                        voters.stream().map(locations::get).toList()))
                 .findFirst()
-                .map(voters -> ("Nodes %s hold the copies of one shard, and two of them are on one machine. The cluster opens once"
-                                + " it has moved them apart, for which it needs nodes on three machines. To try it on fewer, give"
-                                + " each node a --machine of its own.")
-                        .formatted(voters));
+                .map(voters ->
+                        ("Nodes %s hold the copies of one shard, and two of them are on one machine. The cluster opens once"
+                                        + " it has moved them apart, for which it needs nodes on three machines. To try it on fewer, give"
+                                        + " each node a --machine of its own.")
+                                .formatted(voters));
     }
 
     /** As in "nodes [0, 2] against [1]". */

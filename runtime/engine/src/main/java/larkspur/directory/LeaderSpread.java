@@ -100,9 +100,7 @@ final class LeaderSpread {
         while (!queue.isEmpty()) {
             for (List<Integer> group : ledBy(queue.remove())) {
                 for (int member : group) {
-                    if (spare.stream()
-                            .anyMatch(node ->
-                                    swap(group, member, node, locations))) {
+                    if (spare.stream().anyMatch(node -> swap(group, member, node, locations))) {
                         return true;
                     }
                     if (reached.add(member)) {

@@ -44,7 +44,8 @@ final class Planner {
                                 .map(groupPlacement -> hot.getOrDefault(GroupPlacements.idOf(groupPlacement), 1))
                                 .toList(),
                         hosts(clusterMap, groupPlacements.getFirst().getService(), shortOfDisk, stillDraining),
-                        clusterMap.hasHadEnoughMachines(groupPlacements.getFirst().getService()),
+                        clusterMap.hasHadEnoughMachines(
+                                groupPlacements.getFirst().getService()),
                         held))
                 .toList();
         exhaust(replicas, ReplicaSpread::evenTotals);

@@ -49,7 +49,12 @@ final class ReplicaSpread {
     private final int least;
     private final int most;
 
-    private ReplicaSpread(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, boolean separatesMachines, int[] totals) {
+    private ReplicaSpread(
+            List<List<Integer>> current,
+            List<Integer> weights,
+            List<Host> hosts,
+            boolean separatesMachines,
+            int[] totals) {
         this.hosts = hosts;
         this.separatesMachines = separatesMachines;
         this.totals = totals;
@@ -71,7 +76,12 @@ final class ReplicaSpread {
      * @param separatesMachines a group stays short rather than get a second replica on one machine
      * @param totals the replicas of all services, by node, to which it adds its own
      */
-    static ReplicaSpread plan(List<List<Integer>> current, List<Integer> weights, List<Host> hosts, boolean separatesMachines, int[] totals) {
+    static ReplicaSpread plan(
+            List<List<Integer>> current,
+            List<Integer> weights,
+            List<Host> hosts,
+            boolean separatesMachines,
+            int[] totals) {
         ReplicaSpread spread = new ReplicaSpread(current, weights, hosts, separatesMachines, totals);
         spread.groups.forEach(spread::fill);
         spread.groups.forEach(spread::separate);
@@ -101,7 +111,11 @@ final class ReplicaSpread {
 
     private void fill(List<Host> group) {
         while (group.size() < Founding.COPIES) {
-            Host best = best(group, null, (_, to) -> !separatesMachines || group.stream().noneMatch(other -> other.location.sharesMachineWith(to.location)));
+            Host best = best(
+                    group,
+                    null,
+                    (_, to) -> !separatesMachines
+                            || group.stream().noneMatch(other -> other.location.sharesMachineWith(to.location)));
             if (best == null) {
                 return;
             }

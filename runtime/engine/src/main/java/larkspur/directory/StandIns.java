@@ -23,7 +23,8 @@ import larkspur.replication.GroupId;
  * @param present the node has been heard from lately
  * @param silent it has not, although it has had the time
  */
-record StandIns(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Integer> silent, Set<Integer> shortOfDisk) {
+record StandIns(
+        ClusterMap clusterMap, Predicate<Integer> present, Predicate<Integer> silent, Set<Integer> shortOfDisk) {
     /** @param home where the group's copies belong. It differs from the target only while that has a stand-in */
     record Aim(List<Integer> target, List<Integer> home) {
         Aim(List<Integer> target) {
@@ -66,8 +67,9 @@ record StandIns(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Int
                 && voters.size() <= Founding.COPIES
                 && staying.size() == Founding.COPIES - 1
                 && home.stream()
-                        .anyMatch(node ->
-                                silent.test(node) && group.getTargetList().contains(node) && isAwaited(node, home, goal));
+                        .anyMatch(node -> silent.test(node)
+                                && group.getTargetList().contains(node)
+                                && isAwaited(node, home, goal));
         return oneIsAway ? choose(group, staying).map(node -> aim(staying, node, home)) : Optional.empty();
     }
 
@@ -76,7 +78,8 @@ record StandIns(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Int
         List<Integer> home = group.getHomeList();
         List<Integer> staying = group.getTargetList().subList(0, Founding.COPIES - 1);
         int standIn = group.getTargetList().getLast();
-        if (home.stream().anyMatch(node -> !staying.contains(node) && (present.test(node) || !isAwaited(node, home, goal)))) {
+        if (home.stream()
+                .anyMatch(node -> !staying.contains(node) && (present.test(node) || !isAwaited(node, home, goal)))) {
             return Optional.empty();
         }
         return !silent.test(standIn) && clusterMap.stateOf(standIn) == NodeRecord.State.ACTIVE
@@ -102,7 +105,8 @@ record StandIns(ClusterMap clusterMap, Predicate<Integer> present, Predicate<Int
         List<Location> taken = staying.stream().map(clusterMap::locationOf).toList();
         int turn = staying.stream().mapToInt(node -> node).max().orElseThrow();
         return clusterMap.seats().stream()
-                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE && clusterMap.serves(seat, group.getService()))
+                .filter(seat ->
+                        seat.getState() == NodeRecord.State.ACTIVE && clusterMap.serves(seat, group.getService()))
                 .map(NodeRecord::getNode)
                 .filter(node -> present.test(node) && !shortOfDisk.contains(node) && !staying.contains(node))
                 .filter(node -> taken.stream().noneMatch(clusterMap.locationOf(node)::sharesMachineWith))

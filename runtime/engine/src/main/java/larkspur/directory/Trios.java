@@ -75,7 +75,8 @@ final class Trios {
                 Map<Integer, Integer> ties = new HashMap<>();
                 trio.forEach(member -> shared.getOrDefault(member, Map.of())
                         .forEach((node, count) -> ties.merge(node, count, Integer::sum)));
-                // A machine with a third of the remaining nodes must be in every trio, or its last nodes would be left over.
+                // A machine with a third of the remaining nodes must be in every trio, or its last nodes would be left
+                // over.
                 Map<String, Long> left = free.stream()
                         .map(node -> requireNonNull(locations.get(node)).machine())
                         .filter(machine -> !machine.isEmpty())
@@ -87,7 +88,9 @@ final class Trios {
                                         == 0))
                         .max(Comparator.<Integer, Boolean>comparing(node -> Founding.COPIES
                                                 * left.getOrDefault(
-                                                        requireNonNull(locations.get(node)).machine(), 0L)
+                                                        requireNonNull(locations.get(node))
+                                                                .machine(),
+                                                        0L)
                                         >= free.size() + trio.size())
                                 .thenComparingInt(node -> ties.getOrDefault(node, 0)));
                 if (next.isEmpty()) {

@@ -214,11 +214,13 @@ class PlannerTest {
 
     private static void setState(ClusterMap clusterMap, int from, int to, NodeRecord.State state) {
         IntStream.range(from, to)
-                .forEach(node -> clusterMap.put(clusterMap.seats().get(node).toBuilder().setState(state).build()));
+                .forEach(node -> clusterMap.put(
+                        clusterMap.seats().get(node).toBuilder().setState(state).build()));
     }
 
     private static void assertOnSeparateMachines(ClusterMap clusterMap) {
-        assertThat(allTargets(clusterMap)).allMatch(nodes -> nodes.size() == 3 && clusterMap.areOnSeparateMachines(nodes));
+        assertThat(allTargets(clusterMap))
+                .allMatch(nodes -> nodes.size() == 3 && clusterMap.areOnSeparateMachines(nodes));
     }
 
     @Test
@@ -232,7 +234,9 @@ class PlannerTest {
                 assertEven(clusterMap, targets(clusterMap));
                 assertThat(settle(clusterMap)).isZero();
                 if (machines * each % 3 == 0) {
-                    assertThat(mostPeers(clusterMap)).as("%d machines of %d", machines, each).isEqualTo(2);
+                    assertThat(mostPeers(clusterMap))
+                            .as("%d machines of %d", machines, each)
+                            .isEqualTo(2);
                 }
             }
         }
@@ -259,7 +263,8 @@ class PlannerTest {
         setState(clusterMap, 0, 4, NodeRecord.State.LOST);
         assertThat(settle(clusterMap)).isZero();
         assertOnSeparateMachines(clusterMap);
-        assertThat(Commands.judge(clusterMap, Command.newBuilder().setDrain(4).build())).isInstanceOf(Commands.Refused.class);
+        assertThat(Commands.judge(clusterMap, Command.newBuilder().setDrain(4).build()))
+                .isInstanceOf(Commands.Refused.class);
     }
 
     @Test
@@ -268,7 +273,8 @@ class PlannerTest {
         seatOnMachines(clusterMap, 6, node -> "host" + node / 3);
         setState(clusterMap, 0, 1, NodeRecord.State.LOST);
         settle(clusterMap);
-        assertThat(allTargets(clusterMap)).allSatisfy(nodes -> assertThat(nodes).hasSize(3).doesNotContain(0));
+        assertThat(allTargets(clusterMap))
+                .allSatisfy(nodes -> assertThat(nodes).hasSize(3).doesNotContain(0));
 
         seatOnMachines(clusterMap, 9, node -> "host" + node / 3);
         settle(clusterMap);

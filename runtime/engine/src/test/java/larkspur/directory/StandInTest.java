@@ -54,20 +54,24 @@ class StandInTest {
         assertThat(map().groupPlacements()).allSatisfy(group -> {
             assertThat(group.getRecorded().getVotersList()).hasSize(2);
             assertThat(group.getRecorded().getLearnersList()).hasSize(1);
-            assertThat(map().areOnSeparateMachines(GroupPlacements.nodesOf(group))).isTrue();
+            assertThat(map().areOnSeparateMachines(GroupPlacements.nodesOf(group)))
+                    .isTrue();
         });
         List.of(1, 2, 4, 11).forEach(this::restart);
         for (int node : List.of(1, 2, 4, 5, 7, 8, 10, 11)) {
             assertThat(town.cluster.stores(node).status())
                     .as("the replicas with data on node %d", node)
-                    .allMatch(replica -> before.getOrDefault(replica.id(), Set.of()).contains(node));
+                    .allMatch(replica ->
+                            before.getOrDefault(replica.id(), Set.of()).contains(node));
         }
 
         // Half of the zone is back well before the rest.
         List.of(0, 6).forEach(town.cluster::start);
         town.simulation.runUntil(
                 () -> {
-                    assertThat(town.cluster.stores(0).status()).extracting(Stores.ReplicaStatus::commitIndex).doesNotContain(0L);
+                    assertThat(town.cluster.stores(0).status())
+                            .extracting(Stores.ReplicaStatus::commitIndex)
+                            .doesNotContain(0L);
                     return town.cluster.stores(0).status().stream().allMatch(Stores.ReplicaStatus::ready);
                 },
                 Duration.ofSeconds(5));
@@ -119,7 +123,9 @@ class StandInTest {
 
         DirectoryTest.drain(town, 1, 3);
         town.run(20);
-        assertThat(map().hasLeft(3)).as("while its replicas can only go to its silent zone").isFalse();
+        assertThat(map().hasLeft(3))
+                .as("while its replicas can only go to its silent zone")
+                .isFalse();
         restart(1);
 
         List.of(0, 6, 9).forEach(node -> DirectoryTest.drain(town, 1, node));
@@ -140,6 +146,8 @@ class StandInTest {
 
     private Map<GroupId, Set<Integer>> voters() {
         return map().groupPlacements().stream()
-                .collect(Collectors.toMap(GroupPlacements::idOf, group -> Set.copyOf(group.getRecorded().getVotersList())));
+                .collect(Collectors.toMap(
+                        GroupPlacements::idOf,
+                        group -> Set.copyOf(group.getRecorded().getVotersList())));
     }
 }

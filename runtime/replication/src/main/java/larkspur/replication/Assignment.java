@@ -13,7 +13,8 @@ import larkspur.replication.v1.Membership;
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  */
-public record Assignment(List<Integer> target, List<Integer> home, long plan, Membership recorded, boolean recordPlan, boolean started) {
+public record Assignment(
+        List<Integer> target, List<Integer> home, long plan, Membership recorded, boolean recordPlan, boolean started) {
     public Assignment {
         target = List.copyOf(target);
         home = List.copyOf(home);
@@ -39,7 +40,9 @@ public record Assignment(List<Integer> target, List<Integer> home, long plan, Me
 
     /** The target without any stand-in. */
     List<Integer> wantedVoters() {
-        return target.equals(home) ? target : target.stream().filter(home::contains).toList();
+        return target.equals(home)
+                ? target
+                : target.stream().filter(home::contains).toList();
     }
 
     /** The lower, the better a leader. All nodes outside the target come last. */

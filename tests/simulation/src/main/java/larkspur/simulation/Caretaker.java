@@ -216,7 +216,11 @@ final class Caretaker {
                 .filter(other -> wishFor(other) == Wish.ACTIVE)
                 .map(fleet::profile)
                 .toList();
-        return staying.stream().map(profile -> Location.of(profile).machine()).distinct().count() < Layout.COPIES
+        return staying.stream()
+                                .map(profile -> Location.of(profile).machine())
+                                .distinct()
+                                .count()
+                        < Layout.COPIES
                 || fleet.profile(node).getServicesList().stream()
                         .anyMatch(service -> staying.stream()
                                         .filter(other -> other.getServicesList().contains(service))

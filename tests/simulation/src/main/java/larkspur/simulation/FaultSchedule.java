@@ -361,7 +361,9 @@ final class FaultSchedule {
 
     private @Nullable Runnable domainOutage(Profile hit) {
         Function<Profile, String> domain =
-                !hit.getMachine().isEmpty() && (hit.getZone().isEmpty() || dice.chance(0.5)) ? Profile::getMachine : Profile::getZone;
+                !hit.getMachine().isEmpty() && (hit.getZone().isEmpty() || dice.chance(0.5))
+                        ? Profile::getMachine
+                        : Profile::getZone;
         List<Integer> nodes = fleet.inService().stream()
                 .filter(node -> domain.apply(fleet.profile(node)).equals(domain.apply(hit)))
                 .toList();

@@ -1,24 +1,27 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.directory.Directory;
 import larkspur.simulators.Provider;
 
 /**
- * A script for many nodes in four zones: three quarters found the cluster, the rest join, a zone is destroyed and comes back
- * empty, and payment goes down during a sale. It is closed and judged as a seed is.
+ * A script for many nodes on machines in four zones: three quarters found the cluster, the rest join, a zone loses power and returns. It is then
+ * destroyed, is drained and comes back empty, and payment goes down during a sale. It is closed and judged as a seed is.
  */
 final class LargeFleet {
     static final int FEWEST_NODES = 16;
 
     private static final int SHARDS_PER_NODE = 2;
     private static final int ZONES = 4;
+    private static final int MOST_ON_A_MACHINE = 8;
     private static final Duration POLL = Duration.ofMillis(250);
     private static final Duration LONGEST_STAGE = Duration.ofMinutes(10);
     private static final int SELLING_SECONDS = 20;
@@ -83,7 +86,16 @@ final class LargeFleet {
         Plan plan = Plan.scripted(
                 zones, shards, 5_000_000, Duration.ofMinutes(15), Duration.ofSeconds(10), Plan.SMALL_LOG, 2 * shards);
         Meter meter = new Meter();
-        return Run.of(seed, plan, meter, world -> new LargeFleet(world, meter, out).play(nodes));
+        List<String> machines = IntStream.range(0, zones.size())
+                .mapToObj(node ->
+                        machine(zones.get(node), Collections.frequency(zones.subList(0, node), zones.get(node)), nodes))
+                .toList();
+        return Run.of(seed, plan.onMachines(machines), meter, world -> new LargeFleet(world, meter, out).play(nodes));
+    }
+
+    /** A zone has at least two. */
+    private static String machine(String zone, int placeInZone, int nodes) {
+        return zone + placeInZone / Math.min(MOST_ON_A_MACHINE, nodes / ZONES / 2);
     }
 
     private void play(int nodes) {
@@ -94,6 +106,7 @@ final class LargeFleet {
         for (int node = fleet.inService().size(); node < nodes; node++) {
             world.caretaker.addLike(fleet.profile(0).toBuilder()
                     .setZone(Plan.zone(node % ZONES))
+                    .setMachine(machine(Plan.zone(node % ZONES), node / ZONES, nodes))
                     .build());
         }
         stage("Growth", this::isLaidOut);
@@ -105,10 +118,22 @@ final class LargeFleet {
         List<Integer> zone = fleet.inService().stream()
                 .filter(node -> fleet.profile(node).getZone().equals(doomed))
                 .toList();
-        zone.forEach(fleet::retire);
+        zone.forEach(fleet.cluster()::losePower);
         stage("A zone lost: new leaders", fleet.leaders()::isEveryGroupLed);
-        stage("Repair", this::isLaidOut);
+        stage(
+                "Stand-ins",
+                () -> fleet.newestMap().groupPlacements().stream()
+                        .allMatch(group ->
+                                Collections.disjoint(group.getRecorded().getVotersList(), zone)));
+        pass("The zone is awaited", world.plan.repairAfter().multipliedBy(2));
+        zone.forEach(fleet::startIfDead);
+        stage("The zone catches up", this::isLaidOut);
+
+        zone.forEach(fleet::retire);
+        zone.forEach(node -> world.caretaker.wish(node, Caretaker.Wish.DRAINED));
+        stage("Repair of a drained zone", this::isLaidOut);
         zone.forEach(fleet::rebuild);
+        zone.forEach(node -> world.caretaker.wish(node, Caretaker.Wish.ACTIVE));
         stage("The zone returns empty", this::isLaidOut);
         rest();
 
@@ -132,8 +157,12 @@ final class LargeFleet {
     }
 
     private void rest() {
-        long untilMicros = world.story.micros() + 10_000_000;
-        stage("At rest", () -> world.story.micros() >= untilMicros);
+        pass("At rest", Duration.ofSeconds(10));
+    }
+
+    private void pass(String name, Duration time) {
+        long untilMicros = world.story.micros() + time.toNanos() / 1000;
+        stage(name, () -> world.story.micros() >= untilMicros);
     }
 
     private void stage(String name, BooleanSupplier done) {

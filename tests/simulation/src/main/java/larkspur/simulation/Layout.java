@@ -167,7 +167,8 @@ final class Layout {
                             target));
         } else if (target.size() != COPIES || !pool.containsAll(target) || zonesOf(target) != zones) {
             flaws.add(group + " is on nodes " + target + ", and not on three active ones in " + zones + " zones");
-        } else if (!Location.areOnSeparateMachines(target.stream().map(map::locationOf).toList())) {
+        } else if (!Location.areOnSeparateMachines(
+                target.stream().map(map::locationOf).toList())) {
             flaws.add(group + " is on nodes " + target + ", of which two share a machine");
         } else {
             Stores.Leadership leader = fleet.cluster().stores(target.getFirst()).leadership(group);

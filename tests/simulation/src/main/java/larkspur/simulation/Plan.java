@@ -100,7 +100,21 @@ record Plan(
     }
 
     Plan onMachines(List<String> named) {
-        return new Plan(zones, named, repairAfter, shards, serviceNodes, regions, backlogLimit, retryBudget, callTimeout, storage, customers, orders, storm, faults);
+        return new Plan(
+                zones,
+                named,
+                repairAfter,
+                shards,
+                serviceNodes,
+                regions,
+                backlogLimit,
+                retryBudget,
+                callTimeout,
+                storage,
+                customers,
+                orders,
+                storm,
+                faults);
     }
 
     /** For a script, which places its own orders and plays its own faults. The services are together. */

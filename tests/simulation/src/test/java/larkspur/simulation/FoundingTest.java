@@ -53,7 +53,8 @@ class FoundingTest {
             assertThat(FounderAgreement.obstacle(world.fleet.map(0)).orElseThrow())
                     .contains("two of them are on one machine");
 
-            world.caretaker.addLike(world.fleet.profile(0).toBuilder().setMachine("c").build());
+            world.caretaker.addLike(
+                    world.fleet.profile(0).toBuilder().setMachine("c").build());
             world.simulation.runUntil(() -> FounderAgreement.isReached(world.fleet.map(0)), Duration.ofSeconds(20));
             assertThat(world.fleet.map(0).groupPlacements())
                     .allMatch(group -> group.getRecorded().getVotersList().contains(4));

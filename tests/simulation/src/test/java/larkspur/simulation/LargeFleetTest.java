@@ -17,9 +17,12 @@ class LargeFleetTest {
         SeedsTest.assertPassed(LargeFleet.run(1, NODES, figures::add));
 
         assertThat(find(LargeFleet.Stage.class, "A zone lost").seconds()).isLessThan(2);
+        assertThat(find(LargeFleet.Stage.class, "Stand-ins").seconds()).isLessThan(6);
+        assertThat(find(LargeFleet.Stage.class, "The zone is awaited").changes())
+                .isZero();
         LargeFleet.Stage repair = find(LargeFleet.Stage.class, "Repair");
         assertThat(repair.changes()).isGreaterThan(NODES);
-        assertThat(repair.seconds()).isBetween(55.0, 90.0);
+        assertThat(repair.seconds()).isLessThan(30);
         LargeFleet.Stage rest = find(LargeFleet.Stage.class, "At rest");
         assertThat(rest.cost().messages() / rest.seconds())
                 .as("a heartbeat and its answer a second")

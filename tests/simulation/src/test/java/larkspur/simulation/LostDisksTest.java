@@ -14,9 +14,10 @@ class LostDisksTest {
     private static final Plan FOUR = Plan.scripted(
             List.of("", "", "", ""), 1, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), SimulatedCluster.SMALL, 2);
 
+    /** At cluster version 5, where the groups keep a silent node until it is lost or gone. */
     @Test
-    void aStandInThatIsDeclaredGoneIsALostDiskUntilItsGroupsHaveLeftIt() {
-        Shop shop = new Shop(new World(1, FOUR, Plant.NONE));
+    void aReplacementThatIsDeclaredGoneIsALostDiskUntilItsGroupsHaveLeftIt() {
+        Shop shop = new Shop(new World(1, FOUR, AbilitiesTest.AT_VERSION_5));
         Fleet fleet = shop.world.fleet;
         LostDisks disks = new LostDisks(fleet);
         shop.awaitNodes();
