@@ -18,7 +18,9 @@ def spared(shards: list[list[int]], victims: Collection[int]) -> list[int]:
 
 def flaws(view: dict[str, Any]) -> Iterator[str]:
     """Counts the replicas that the nodes themselves report in GET /v1/cluster, and not those in the map."""
-    if busy := {name: count for name in ("moving", "repairing", "waiting", "degraded") if (count := view["moves"].get(name))}:
+    if busy := {
+        name: count for name in ("moving", "repairing", "waiting", "degraded") if (count := view["moves"].get(name))
+    }:
         yield f"not at rest: {busy}"
     active = [node for node in view["nodes"] if node["state"] == "active"]
     zones = Counter(node["zone"] for node in active)

@@ -84,7 +84,8 @@ function moves({ groups, moving, repairing, waiting = 0, degraded }) {
   const nodes = (numbers) => numbers.join(", ") || "–";
   const rows = table(groups, (group) => `${group.service} ${group.shard}`, {
     Group: (group) => `${group.service} ${group.shard}`,
-    State: (group) => badge({ degraded: "bad", waiting: "warn", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
+    State: (group) =>
+      badge({ degraded: "bad", waiting: "warn", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
     "On nodes": (group) => nodes(group.voters),
     "Copying to": (group) => (group.state === "waiting" ? "–" : nodes(group.learners)),
     Target: (group) => {
