@@ -786,3 +786,7 @@ The plant only hides the marks, which lets an old copy get further than it could
 - `HoldTest` builds a repair that has reached its learner. It now waits for the repair, since a stand-in brings the same members earlier. One test of `IdentityTest` needs a map that still has a dead voter whom the shard has replaced, and runs at cluster version 5, as does `LostDisksTest`. Their assertions are the same.
 - The script for a large fleet expected a lost zone to be rebuilt within 55 to 90 s. It now expects no change for two minutes, and a repair within 30 s of a drain.
 - A quarter of the seeds name machines, and run differently than before. `Layout` compares the shares of nodes that have the same zone and the same machine, and also demands three machines for each group.
+### The console's amounts
+
+- `console.test.js` expected the refund dialog to refuse `12,50`, which it now reads. It types `12.505`, which must still be refused, and `staff.test.js` has the amounts that could mean two things.
+- `OrderClientTest` expected a poll to wait 20 s, which outlasts a proxy's usual 15 s. It expects 10 s. `aResendWaitsOnlyForTheTimeThatIsLeft` needs a wait whose first poll is under that limit, so it waits 12 s in place of 19 s.

@@ -295,9 +295,9 @@ test("a partial refund whose reply is lost is paid once", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   await page.goto(`${cluster.url(0)}/console#/orders/returning/${id}`);
   await button(page, "Refund…").click();
-  await page.getByLabel("Amount in USD").fill("12,50");
+  await page.getByLabel("Amount in USD").fill("12.505");
   await button(page, "Refund order").click();
-  await sees(page, "with a point before any decimals");
+  await sees(page, "above zero, such as $12.50");
 
   await page.getByLabel("Amount in USD").fill("12.5");
   await page.route("**/refunds", (route) => route.fetch().then(() => route.abort()), { times: 1 });

@@ -18,6 +18,8 @@
       <includes>
         <include>larkspur</include>
         <include>deploy/supervise</include>
+        <include>deploy/container/read-zone</include>
+        <include>deploy/container/start-node</include>
       </includes>
       <fileMode>0755</fileMode>
       <directoryMode>0755</directoryMode>
@@ -31,6 +33,9 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>deploy/*.*</include>
+        <include>deploy/container/Dockerfile</include>
+        <include>deploy/kubernetes/larkspur/**</include>
+        <include>examples/order-search/*.*</include>
         <!-- The manual and the journal link to these. -->
         <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>

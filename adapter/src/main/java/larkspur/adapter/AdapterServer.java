@@ -33,7 +33,12 @@ public final class AdapterServer implements AutoCloseable {
             @Nullable Identity identity,
             List<String> keys) {
         routes = new Routes(backend, database);
-        http = HttpServer.start(loop, address, identity, MOST_BODY_BYTES, new BearerCheck("/", keys, this::handle));
+        http = HttpServer.start(
+                loop,
+                address,
+                identity,
+                MOST_BODY_BYTES,
+                new Probes(database, new BearerCheck("/", keys, this::handle)));
     }
 
     public InetSocketAddress address() {

@@ -7,7 +7,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +28,7 @@ public final class Database implements AutoCloseable {
                 position text COLLATE "C" NOT NULL,
                 renewal bigint NOT NULL);
             CREATE SEQUENCE IF NOT EXISTS renewals;
+            GRANT USAGE ON SEQUENCE renewals TO PUBLIC;
             CREATE TABLE IF NOT EXISTS calls (
                 id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
                 caller text COLLATE "C",
@@ -116,7 +116,7 @@ public final class Database implements AutoCloseable {
 
         private final @Nullable String state;
 
-        private Failure(SQLException cause) {
+        Failure(SQLException cause) {
             super("PostgreSQL: " + cause.getMessage(), cause);
             state = cause.getSQLState();
         }
@@ -189,15 +189,10 @@ public final class Database implements AutoCloseable {
         try (Connection first = server.getConnection()) {
             first.setAutoCommit(false);
             Transaction tx = new Transaction(first);
-            // Adapters that start together would trip over each other's CREATE.
-            // Release 0.4.0 may have left the lock (0, 0) in a pooler's session.
-            tx.run(SETTINGS + "SELECT pg_advisory_xact_lock(0, 1)");
-            tx.run(SCHEMA);
+            tx.run(SETTINGS);
             // A large table takes longer to index than any request may.
             first.setNetworkTimeout(Runnable::run, (int) Duration.ofHours(1).toMillis());
-            try (Statement additions = first.createStatement()) {
-                additions.execute(ADDITIONS);
-            }
+            Schemas.apply(tx, SCHEMA + ";\n" + ADDITIONS);
             tx.commit();
         } catch (SQLException e) {
             throw new Failure(e);
@@ -213,10 +208,17 @@ public final class Database implements AutoCloseable {
     /** Creates a backend's own tables. The statements run at each start, so they must do nothing the second time. */
     public void define(String schema) {
         transact(tx -> {
-            tx.run("SELECT pg_advisory_xact_lock(0, 1)");
-            tx.run(schema);
+            Schemas.apply(tx, schema);
             return true;
         });
+    }
+
+    boolean answers() {
+        try (Connection connection = pool.getConnection()) {
+            return connection.isValid((int) PATIENCE.toSeconds());
+        } catch (SQLException _) {
+            return false;
+        }
     }
 
     /** On return, all that the work has written or read is durable, also on a synchronous standby. */

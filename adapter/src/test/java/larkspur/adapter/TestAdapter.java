@@ -125,7 +125,7 @@ final class TestAdapter implements AutoCloseable {
         database.close();
     }
 
-    private String url() {
+    String url() {
         return "http://127.0.0.1:" + server.address().getPort();
     }
 }

@@ -24,6 +24,7 @@ import javax.net.ssl.SSLHandshakeException;
 import larkspur.client.IdempotencyKeys;
 import larkspur.transport.TlsTrouble;
 import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -213,7 +214,8 @@ final class Api {
     }
 
     private static HttpRequest.Builder request(String method, URI url, String body, Duration timeout) {
-        var request = HttpRequest.newBuilder(url).timeout(timeout).method(method, BodyPublishers.ofString(body));
+        var request =
+                HttpRequest.newBuilder(Urls.forJdk(url)).timeout(timeout).method(method, BodyPublishers.ofString(body));
         return body.isEmpty() ? request : request.header("Content-Type", "application/json");
     }
 

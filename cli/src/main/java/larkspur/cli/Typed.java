@@ -5,6 +5,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import larkspur.transport.Urls;
 import picocli.CommandLine.TypeConversionException;
 
 /** Options' values as people type them, or copy them from what {@code status} prints. */
@@ -34,7 +35,15 @@ final class Typed {
     static URI url(String typed) {
         String text = typed.strip();
         try {
-            return new URI(text.contains("://") ? text : "http://" + text);
+            URI url = new URI(text.contains("://") ? text : "http://" + text);
+            // A bucket's name is no host's.
+            if (String.valueOf(url.getScheme()).matches("(?i)https?")
+                    && url.getRawAuthority() != null
+                    && !url.getRawAuthority().contains("@")
+                    && !Urls.hint(url).isEmpty()) {
+                throw new TypeConversionException("'" + typed + "' can't be used" + Urls.hint(url));
+            }
+            return url;
         } catch (URISyntaxException _) {
             throw new TypeConversionException("'" + typed + "' is not a URL such as http://10.0.0.1:8080");
         }

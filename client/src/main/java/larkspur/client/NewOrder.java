@@ -16,12 +16,15 @@ public record NewOrder(
         Address shipTo,
         List<Adjustment> adjustments,
         Map<String, String> metadata,
-        List<Claim> claims) {
+        List<Claim> claims,
+        @Nullable String reference,
+        Map<String, String> privateMetadata) {
     public NewOrder {
         lines = List.copyOf(lines);
         adjustments = List.copyOf(adjustments);
         metadata = Map.copyOf(metadata);
         claims = List.copyOf(claims);
+        privateMetadata = Map.copyOf(privateMetadata);
     }
 
     public NewOrder(List<Line> lines, String currency, @Nullable String paymentToken, Address shipTo) {
@@ -35,19 +38,33 @@ public record NewOrder(
             Address shipTo,
             List<Adjustment> adjustments,
             Map<String, String> metadata) {
-        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of());
+        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of());
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, List.of(all), metadata, claims);
+        return new NewOrder(
+                lines, currency, paymentToken, shipTo, List.of(all), metadata, claims, reference, privateMetadata);
     }
 
     public NewOrder withMetadata(Map<String, String> all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, all, claims);
+        return new NewOrder(
+                lines, currency, paymentToken, shipTo, adjustments, all, claims, reference, privateMetadata);
     }
 
     public NewOrder withClaims(Claim... all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(all));
+        return new NewOrder(
+                lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(all), reference, privateMetadata);
+    }
+
+    /** Your own number for the order, which the feed and the providers get too. */
+    public NewOrder withReference(String number) {
+        return new NewOrder(
+                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, number, privateMetadata);
+    }
+
+    /** Metadata that neither the customer nor a provider sees. */
+    public NewOrder withPrivateMetadata(Map<String, String> all) {
+        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all);
     }
 
     /** Leaves out the payment token. */

@@ -30,6 +30,8 @@ public record Order(
         List<Line> lines,
         List<Adjustment> adjustments,
         Map<String, String> metadata,
+        @Nullable String reference,
+        Map<String, String> privateMetadata,
         @Nullable Address shipTo,
         List<Shipment> shipments,
         List<Refund> refunds,

@@ -66,12 +66,21 @@ final class Routes {
     }
 
     Server server(String node) {
-        return servers.computeIfAbsent(node, url -> new Server(loop, url, trust));
+        return servers.computeIfAbsent(node, url -> new Server(loop, url, trust, isUnproven(url)));
     }
 
     boolean usable(String node) {
         Server server = servers.get(node);
-        return server == null || server.usable();
+        return server == null ? !isUnproven(node) || server(node).usable() : server.usable();
+    }
+
+    /** A client that was given only addresses which the map lacks, such as a load balancer's, may have no path to the nodes themselves. */
+    private boolean isUnproven(String node) {
+        return !seeds.contains(node) && seeds.stream().noneMatch(topology.nodes()::contains);
+    }
+
+    private List<String> usableProxies() {
+        return usableOf(seeds.stream().filter(seed -> !topology.nodes().contains(seed)));
     }
 
     /** The first of the customer's nodes that is up and not avoided. They learn of a new leader before any stranger does. */
@@ -86,10 +95,16 @@ final class Routes {
                 return node;
             }
         }
-        return own.stream()
-                .filter(this::usable)
-                .findFirst()
-                .orElseGet(() -> any(usableOf(topology.nodes().stream()), own));
+        return own.stream().filter(this::usable).findFirst().orElseGet(() -> anyOther(own));
+    }
+
+    private String anyOther(List<String> own) {
+        List<String> proxies = usableProxies();
+        return any(
+                proxies.isEmpty() ? usableOf(topology.nodes().stream()) : proxies,
+                isUnproven(own.getFirst())
+                        ? Stream.concat(seeds.stream(), own.stream()).toList()
+                        : own);
     }
 
     /** A node that has forwarded a request names the leader in its answer. */
@@ -138,7 +153,7 @@ final class Routes {
         List<String> known = topology.nodes();
         List<String> inUse = usableOf(known.stream().filter(servers::containsKey));
         String node = any(
-                lastRefreshFailed ? List.of() : inUse,
+                inUse.isEmpty() ? usableProxies() : lastRefreshFailed ? List.of() : inUse,
                 Stream.concat(known.stream(), seeds.stream()).toList());
         server(node).send(topology.unlessCurrent(mapRequest), MAP_TIMEOUT, answer -> {
             refreshing = false;

@@ -37,7 +37,9 @@ final class Server {
     private boolean down;
     private boolean answersLate;
 
-    Server(NettyLoop loop, String url, Trust trust) {
+    /** @param unproven whether it counts as down until it has answered a probe */
+    Server(NettyLoop loop, String url, Trust trust, boolean unproven) {
+        this.down = unproven;
         this.trust = trust;
         this.loop = loop;
         this.url = URI.create(url);
@@ -53,7 +55,8 @@ final class Server {
     /** Throws an {@code IllegalArgumentException} unless a server can be made of it. */
     static String checked(String url) {
         if (!Urls.isHttp(URI.create(url))) {
-            throw new IllegalArgumentException("'" + url + "' is not an address like http://10.0.0.1:8080");
+            throw new IllegalArgumentException(
+                    "'" + url + "' is not an address like http://10.0.0.1:8080" + Urls.hint(URI.create(url)));
         }
         return url;
     }

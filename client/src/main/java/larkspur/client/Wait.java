@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * some time before, and shows that the nodes answer. The last poll then only listens for a change, and is given up at the deadline.
  */
 final class Wait {
-    private static final Duration LONGEST_POLL = Duration.ofSeconds(20);
+    /** Envoy and other proxies end a request after 15 s unless they are told otherwise. */
+    private static final Duration LONGEST_POLL = Duration.ofSeconds(10);
     /** Long enough for a read that meets an election. */
     private static final Duration LAST_STRETCH = Duration.ofSeconds(3);
     /** Even a wait of zero has to be answered once. */

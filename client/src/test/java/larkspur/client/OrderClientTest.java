@@ -53,6 +53,23 @@ class OrderClientTest {
     }
 
     @Test
+    void aClientThatIsGivenALoadBalancerUsesItUntilItHasAPathToTheNodes() {
+        cluster.firewalled = true;
+        try (OrderClient outside = OrderClient.connect(cluster.urls.subList(3, 4), "shop")) {
+            for (String customer : List.of(FIRST, SECOND, FIRST)) {
+                assertThat(outside.place(customer, "a-key", TEAPOT)).isInstanceOf(Placement.Accepted.class);
+            }
+            assertThat(cluster.nodesSeen()).containsExactly(3, 3, 3);
+
+            cluster.firewalled = false;
+            await().atMost(LONG).until(() -> {
+                outside.place(SECOND, "a-key", TEAPOT);
+                return cluster.nodesSeen().getLast() == 1;
+            });
+        }
+    }
+
+    @Test
     void sendsEachCustomerToTheirLeader() {
         assertThat(place(FIRST)).isInstanceOf(Placement.Accepted.class);
         place(SECOND);
@@ -328,7 +345,7 @@ class OrderClientTest {
 
         assertThat(last.isFinal()).isTrue();
         assertThat(changes).containsExactly(Order.Status.STUCK, Order.Status.CONFIRMED);
-        assertThat(cluster.seen.getLast().request().query()).isEqualTo("after_version=3&wait=20000ms");
+        assertThat(cluster.seen.getLast().request().query()).isEqualTo("after_version=3&wait=10000ms");
     }
 
     @Test
@@ -486,7 +503,7 @@ class OrderClientTest {
     @Test
     void aResendWaitsOnlyForTheTimeThatIsLeft() {
         answer(order(202, 1, "pending"), problem(503, "unavailable"), order(200, 2, "confirmed"));
-        client.awaitChange(((Placement.Accepted) place(FIRST)).order(), Duration.ofSeconds(19));
+        client.awaitChange(((Placement.Accepted) place(FIRST)).order(), Duration.ofSeconds(12));
 
         assertThat(cluster.seen.stream().skip(1))
                 .map(seen -> Long.valueOf(seen.request().query().replaceAll(".*wait=|ms", "")))

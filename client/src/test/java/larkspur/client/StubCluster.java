@@ -37,6 +37,9 @@ final class StubCluster implements AutoCloseable {
     final AtomicInteger mapsAsked = new AtomicInteger();
     volatile int listedNodes = 3;
     volatile int version = 14;
+    /** Whether all but the last node are silent, as if a firewall let only a load balancer through. */
+    volatile boolean firewalled;
+
     volatile List<List<Integer>> shards = List.of(List.of(0, 1, 2), List.of(1, 2, 0));
     /** This node answers nothing, as if it had lost power. */
     volatile int silent = -1;
@@ -91,7 +94,8 @@ final class StubCluster implements AutoCloseable {
         if (aboutOrders) {
             seen.add(one);
         }
-        HttpResponse response = node == silent ? null : aboutOrders ? answer.apply(one) : describe(request);
+        HttpResponse response =
+                node == silent || (firewalled && node < 3) ? null : aboutOrders ? answer.apply(one) : describe(request);
         if (node == remote && request.path().equals("/healthz")) {
             exchange.respond(problem(503, "unavailable"));
         } else if (node == remote && response != null) {

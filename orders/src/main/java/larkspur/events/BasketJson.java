@@ -13,6 +13,8 @@ public final class BasketJson {
     private static final byte[] QUANTITY = fragment(",'quantity':");
     private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
     private static final byte[] METADATA = fragment(",'metadata':");
+    private static final byte[] PRIVATE_METADATA = fragment(",'private_metadata':");
+    private static final byte[] REFERENCE = fragment(",'reference':");
     private static final byte[] ADJUSTMENTS = fragment(",'adjustments':");
     private static final byte[] INTERACTIVE = fragment(",'interactive':true");
     private static final byte[] RETURN_URL = fragment(",'return_url':");
@@ -107,6 +109,19 @@ public final class BasketJson {
             if (!checkout.getReturnUrl().isEmpty()) {
                 json.raw(RETURN_URL).string(checkout.getReturnUrl());
             }
+        }
+    }
+
+    /** See {@link #adjustmentsField}. Neither customers nor providers may see it. */
+    public void privateMetadataField() {
+        field(PRIVATE_METADATA, Text.PRIVATE_METADATA);
+    }
+
+    /** See {@link #adjustmentsField}. */
+    public void referenceField() {
+        if (basket.has(Text.REFERENCE)) {
+            json.raw(REFERENCE);
+            basket.give(Text.REFERENCE, string);
         }
     }
 

@@ -44,7 +44,9 @@ public final class PackedBasket {
         ADJUSTMENTS(LAST_OF_ADDRESS + 1),
         METADATA(LAST_OF_ADDRESS + 2),
         CHECKOUT(LAST_OF_ADDRESS + 3),
-        CLAIMS(LAST_OF_ADDRESS + 4);
+        CLAIMS(LAST_OF_ADDRESS + 4),
+        REFERENCE(LAST_OF_ADDRESS + 5),
+        PRIVATE_METADATA(LAST_OF_ADDRESS + 6);
 
         private final int slot;
 
@@ -61,6 +63,9 @@ public final class PackedBasket {
     private static final int METADATA = Basket.METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int CHECKOUT = Basket.CHECKOUT_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int CLAIMS = Basket.CLAIMS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int REFERENCE = Basket.REFERENCE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int PRIVATE_METADATA =
+            Basket.PRIVATE_METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int SKU = Line.SKU_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int QUANTITY = Line.QUANTITY_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
     private static final int UNIT_PRICE = Line.UNIT_PRICE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
@@ -86,12 +91,21 @@ public final class PackedBasket {
         return new PackedBasket().read(encoded);
     }
 
-    /** It passes over the lines without reading or copying them. */
     public static String currency(ByteString encoded) {
+        return textOf(encoded, CURRENCY);
+    }
+
+    /** Empty if the order has none. */
+    public static String reference(ByteString encoded) {
+        return textOf(encoded, REFERENCE);
+    }
+
+    /** It passes over the lines without reading or copying them. */
+    private static String textOf(ByteString encoded, int wanted) {
         CodedInputStream in = encoded.newCodedInput();
         try {
             int tag = in.readTag();
-            while (tag != 0 && tag != CURRENCY) {
+            while (tag != 0 && tag != wanted) {
                 in.skipField(tag);
                 tag = in.readTag();
             }
@@ -134,6 +148,8 @@ public final class PackedBasket {
                 case METADATA -> slots[Text.METADATA.slot] = value;
                 case CHECKOUT -> slots[Text.CHECKOUT.slot] = value;
                 case CLAIMS -> slots[Text.CLAIMS.slot] = value;
+                case REFERENCE -> slots[Text.REFERENCE.slot] = value;
+                case PRIVATE_METADATA -> slots[Text.PRIVATE_METADATA.slot] = value;
                 default -> {}
             }
         }

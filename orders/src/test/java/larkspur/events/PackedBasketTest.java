@@ -42,6 +42,8 @@ class PackedBasketTest {
         Basket.Builder basket = Basket.newBuilder()
                 .setCurrency("EUR")
                 .setMetadata(ByteString.copyFromUtf8("{}"))
+                .setReference("SO-1")
+                .setPrivateMetadata(ByteString.copyFromUtf8("[]"))
                 .setShipTo(ADDRESS);
         long total = 0;
         for (int i = 0; i < lines; i++) {
@@ -80,7 +82,9 @@ class PackedBasketTest {
                         "",
                         "{}",
                         "",
-                        "");
+                        "",
+                        "SO-1",
+                        "[]");
         assertThat(packed.currency()).isEqualTo("EUR");
         assertThat(PackedBasket.of(encoded).sumOfLines()).isEqualTo(total);
     }

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.JsonBuffer;
 import larkspur.platform.MemoryBudget;
+import larkspur.tracing.RunningSpan;
+import larkspur.tracing.Tracing;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -39,6 +41,7 @@ final class Call {
     private boolean secretHolders;
     private boolean customers;
     private String author = "";
+    private @Nullable RunningSpan span;
     private StaffTokens.@Nullable Member member;
     private long heldNanos;
     private @Nullable Runnable lastCheck;
@@ -158,6 +161,27 @@ final class Call {
         return secretHolders;
     }
 
+    /** Gives it a span, if its caller has sampled it. The span has the route's template, since a path names a customer. */
+    void trace(Tracing tracing, Route route) {
+        span = tracing.begin(route.name(), true, Traceparent.read(headers()));
+        if (span != null) {
+            span.with("http.request.method", route.method())
+                    .with("http.route", route.name().substring(route.method().length() + 1));
+        }
+    }
+
+    /** That of its own span, or else its caller's, or empty. */
+    String traceparent() {
+        return span == null ? Traceparent.read(headers()) : span.context();
+    }
+
+    private void record(int status) {
+        metrics.record(metricName, status, startNanos);
+        if (span != null) {
+            span.end(status, status >= 500);
+        }
+    }
+
     boolean isAbandoned() {
         return abandoned;
     }
@@ -266,7 +290,7 @@ final class Call {
         if (failsLastCheck()) {
             return;
         }
-        metrics.record(metricName, response.status(), startNanos);
+        record(response.status());
         onAnswered.run();
         exchange.respond(
                 added == null
@@ -278,7 +302,7 @@ final class Call {
         if (failsLastCheck()) {
             return;
         }
-        metrics.record(metricName, status, startNanos);
+        record(status);
         onAnswered.run();
         Headers named = leader == null ? headers : headers.with("larkspur-leader", leader);
         exchange.respond(status, added == null ? named : named.with(added), body.array(), body.size());

@@ -5,8 +5,12 @@ import larkspur.platform.Feature;
 
 /** Refuses a field that needs a later cluster version. A shard's leader of an earlier release would pass over it in silence. */
 record Features(IntSupplier clusterVersion) {
+    boolean has(Feature feature) {
+        return feature.isOnAt(clusterVersion.getAsInt());
+    }
+
     void require(Feature feature, String field) {
-        if (!feature.isOnAt(clusterVersion.getAsInt())) {
+        if (!has(feature)) {
             throw new Problem(
                             409,
                             "unsafe",

@@ -17,16 +17,17 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.tracing.Tracing;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ public final class HttpApi implements HttpHandler {
     private final MemoryBudget budget;
     private final InstantSource clock;
     private Guard guard;
+    private @Nullable Tracing tracing;
     private AllowedOrigins origins = new AllowedOrigins(List.of());
     private final RandomGenerator random;
     private final RequestMetrics metrics;
@@ -56,7 +58,7 @@ public final class HttpApi implements HttpHandler {
     private final KeyWait keyWait;
     private final Departure departure;
     private final FencingTokens tokens;
-    private final BooleanSupplier recordsAuthors;
+    private final Features features;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
     public HttpApi(
@@ -75,8 +77,7 @@ public final class HttpApi implements HttpHandler {
         this.departure = new Departure(loop);
         this.keyWait = new KeyWait(loop, cluster);
         this.tokens = new FencingTokens();
-        this.recordsAuthors =
-                () -> Feature.NAMED_STAFF.isOnAt(cluster.settingsAccess().clusterVersion());
+        this.features = new Features(() -> cluster.settingsAccess().clusterVersion());
         LastCalls lastCalls = new LastCalls(loop);
         cluster.addToReports(report -> {
             metrics.report(report);
@@ -84,7 +85,6 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        Features features = new Features(() -> cluster.settingsAccess().clusterVersion());
         OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget(), features, random);
         SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget(), features);
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
@@ -121,6 +121,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/actions", OPERATOR, new ActionEndpoints(shards, cluster)::list, "limit", "cursor"),
                 get("/v1/cluster", OPERATOR, nodes::status, "cursor"),
                 get(CallerEndpoint.PATH, OPERATOR, CallerEndpoint::read),
+                get("/v1/latency", OPERATOR, new LatencyEndpoint(loop, cluster)::read),
                 get("/v1/health", OPERATOR, nodes::healthReport),
                 get(
                         "/v1/refunds",
@@ -163,6 +164,11 @@ public final class HttpApi implements HttpHandler {
         keyWait.keysChanged();
     }
 
+    /** Gives the sampled requests of keys and staff a span. Call it on the loop. */
+    public void traceWith(Tracing spans) {
+        tracing = spans;
+    }
+
     /** Sets whose pages may read orders with a customer's token. Call it on the loop. */
     public void allowOrigins(List<String> allowed) {
         origins = new AllowedOrigins(allowed);
@@ -197,8 +203,11 @@ public final class HttpApi implements HttpHandler {
                 exchange.vouch();
             }
             guard.checkFreshness(call, route);
+            if (tracing != null && tracing.isOn() && route.access() != ANYONE && !call.isCustomers()) {
+                call.trace(tracing, route);
+            }
             call.readQuery(route);
-            if (route.access() != STOREFRONT && !route.method().equals("GET") && recordsAuthors.getAsBoolean()) {
+            if (route.access() != STOREFRONT && !route.method().equals("GET") && features.has(Feature.NAMED_STAFF)) {
                 call.recordAuthor();
             }
             if (call.waits()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 import static larkspur.api.JsonInput.MAX_SAFE_INTEGER;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.Locale;
 import java.util.Set;
@@ -24,7 +25,7 @@ final class OrderInput {
     static final int MAX_QUANTITY = 1_000_000;
 
     private static final Shape ORDER = Shape.requiring("lines", "currency", "ship_to")
-            .allowing("payment_token", "adjustments", "metadata", "claims");
+            .allowing("payment_token", "adjustments", "metadata", "claims", "reference", "private_metadata");
     private static final Shape LINE =
             Shape.requiring("sku", "quantity", "unit_price").allowing("metadata");
     private static final Shape ADDRESS = Shape.requiring("name", "line1", "city", "country")
@@ -72,6 +73,14 @@ final class OrderInput {
                     basket.bytes(
                             Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
                 case "claims" -> optional(Feature.CLAIMS, field, Basket.CLAIMS_FIELD_NUMBER, ClaimsInput.read(in));
+                case "reference" ->
+                    optional(
+                            Feature.REFERENCES,
+                            field,
+                            Basket.REFERENCE_FIELD_NUMBER,
+                            ByteString.copyFromUtf8(in.textOrEmpty()));
+                case "private_metadata" ->
+                    optional(Feature.REFERENCES, field, Basket.PRIVATE_METADATA_FIELD_NUMBER, MetadataInput.read(in));
                 default -> throw new IllegalStateException(field);
             }
         });
@@ -82,9 +91,13 @@ final class OrderInput {
         return order.setBasket(basket.toByteString()).setRepeatOnly(!Currencies.isInUse(currency));
     }
 
-    /** A part that asks for nothing is left out. */
     private void optional(Feature feature, String field, int number, MessageLite part) {
-        if (part.getSerializedSize() > 0) {
+        optional(feature, field, number, part.toByteString());
+    }
+
+    /** A part that asks for nothing is left out. */
+    private void optional(Feature feature, String field, int number, ByteString part) {
+        if (!part.isEmpty()) {
             features.require(feature, field);
             basket.bytes(number, part.toByteArray());
         }

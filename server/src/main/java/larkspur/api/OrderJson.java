@@ -20,10 +20,12 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderAction;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.PendingChange;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 
 /** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
 final class OrderJson {
@@ -66,6 +68,10 @@ final class OrderJson {
     private static final Words<PendingChange.Kind> KIND = new Words<>(PendingChange.Kind.class, "{'kind':");
     private static final byte[] REFUND = fragment(",'refund':");
     private static final byte[] SHIPMENT = fragment(",'shipment':");
+    private static final byte[] ACTIONS = fragment(",'actions':[");
+    private static final Words<Verb> VERB = new Words<>(Verb.class, "{'verb':", ",'at':");
+    private static final byte[] BY = fragment(",'by':");
+    private static final byte[] SUBJECT = fragment(",'subject':");
     private static final byte[] HISTORY = fragment(",'history':[");
     /** By step, each entry up to its time. */
     private static final List<Words<Outcome>> ENTRIES = IntStream.rangeClosed(0, Step.DONE_VALUE)
@@ -85,6 +91,15 @@ final class OrderJson {
 
     @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values are stored nowhere.
     private long fetched;
+
+    private boolean showsPrivate = true;
+
+    /** It leaves out the private metadata, and who has changed the order. */
+    static OrderJson forCustomers() {
+        OrderJson writer = new OrderJson();
+        writer.showsPrivate = false;
+        return writer;
+    }
 
     /** The result is valid until the next call. */
     JsonBuffer of(Order order) {
@@ -138,6 +153,10 @@ final class OrderJson {
         basket.lines(true);
         basket.adjustmentsField();
         basket.metadataField();
+        basket.referenceField();
+        if (showsPrivate) {
+            basket.privateMetadataField();
+        }
         json.raw(SHIP_TO);
         basket.address();
         shipments(order.getShipmentsList());
@@ -145,7 +164,21 @@ final class OrderJson {
         if (order.getPendingChangesCount() > 0) {
             pendingChanges(order.getPendingChangesList());
         }
+        if (showsPrivate && order.getActionsCount() > 0) {
+            actions(order.getActionsList());
+        }
         history(order);
+    }
+
+    private void actions(List<OrderAction> actions) {
+        json.raw(ACTIONS);
+        for (int i = 0; i < actions.size(); i++) {
+            OrderAction action = actions.get(i);
+            times.write(json.beforeEntry(i).raw(VERB.of(action.getVerb())), action.getAt());
+            json.raw(BY).string(action.getBy());
+            json.raw(SUBJECT).stringOrNull(action.getSubject()).raw('}');
+        }
+        json.raw(']');
     }
 
     /** A reply has left the CPU's cache while it waited for a majority. These reads don't wait for each other, as those of the writing would. */

@@ -1,11 +1,13 @@
 package larkspur.api;
 
 import java.util.HexFormat;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import larkspur.spi.TraceContext;
 import larkspur.transport.Headers;
 
-/** Reads W3C Trace Context's header. Nodes record no spans, so they pass it on as a proxy would. */
+/** Reads the headers of W3C Trace Context. */
 final class Traceparent {
     /** A repeated header arrives joined by a comma, and so is invalid. */
     private static final Pattern VALID =
@@ -13,7 +15,28 @@ final class Traceparent {
 
     private static final int SAMPLED = 1;
 
+    /** The standard has a vendor pass on at least this much. */
+    private static final int MOST_STATE_CHARACTERS = 512;
+
+    private static final Pattern MEMBER = Pattern.compile("[a-z0-9][a-z0-9_*/@-]{0,255}=[ -+\\--<>-~]{1,256}");
+
     private Traceparent() {}
+
+    /** Adds the first members of {@code tracestate} to a sampled parent. The order keeps them in memory and in its log, which others need not pay for. */
+    static String withState(String parent, Headers headers) {
+        String given = TraceContext.isSampled(parent) ? headers.get("tracestate") : null;
+        if (given == null) {
+            return parent;
+        }
+        StringJoiner state = new StringJoiner(",");
+        for (String part : given.split(",", -1)) {
+            String member = part.strip();
+            if (MEMBER.matcher(member).matches() && state.length() + member.length() < MOST_STATE_CHARACTERS) {
+                state.add(member);
+            }
+        }
+        return TraceContext.of(parent, state.toString());
+    }
 
     /** In version 00, or empty if there is no valid one. A bad trace must never cost an order. */
     static String read(Headers headers) {

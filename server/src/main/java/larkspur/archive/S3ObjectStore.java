@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import javax.net.ssl.TrustManager;
+import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -54,11 +57,11 @@ public final class S3ObjectStore implements ObjectStore {
     private final String prefix;
 
     /** The location is {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX} */
-    public S3ObjectStore(URI location, URI endpoint, String region, String accessKey, String secretKey) {
+    public S3ObjectStore(URI location, URI endpoint, String region, String accessKey, String secretKey, Trust trust) {
         bucket = location.getAuthority();
         prefix = (location.getPath() + "/").replaceAll("/+", "/").substring(1);
         client = S3Client.builder()
-                .endpointOverride(endpoint)
+                .endpointOverride(Urls.forJdk(endpoint))
                 .forcePathStyle(true)
                 // The environment could turn these on, and the client refuses them beside an endpoint.
                 .fipsEnabled(false)
@@ -77,6 +80,7 @@ public final class S3ObjectStore implements ObjectStore {
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .socketTimeout(LONGEST_SILENCE)
+                        .tlsTrustManagersProvider(() -> new TrustManager[] {trust.manager()})
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useEnvironmentVariableValues(false)
                                 .build()))

@@ -3,6 +3,7 @@ package larkspur.archive;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Locale;
+import larkspur.transport.Trust;
 
 /**
  * All that it takes to reach an {@link ObjectStore}.
@@ -22,8 +23,12 @@ public record StoreAddress(String place, String endpoint, String region, String 
     }
 
     public ObjectStore open() {
+        return openTrusting(Trust.SYSTEM);
+    }
+
+    public ObjectStore openTrusting(Trust trust) {
         return place.contains("://")
-                ? new S3ObjectStore(URI.create(place), URI.create(endpoint), region, accessKey, secretKey)
+                ? new S3ObjectStore(URI.create(place), URI.create(endpoint), region, accessKey, secretKey, trust)
                 : new FolderObjectStore(Path.of(place));
     }
 

@@ -60,10 +60,9 @@ public final class Backup {
     /** How a node reaches stores. See {@link Destination} for the executors. */
     public record Setup(Function<StoreAddress, ObjectStore> open, StoreThreads segments, StoreThreads bulk) {
         /** It starts no thread until there is a backup. */
-        public static Setup real() {
-
+        public static Setup real(Function<StoreAddress, ObjectStore> open) {
             return new Setup(
-                    StoreAddress::open,
+                    open,
                     StoreThreads.pool("backup-", SEGMENT_THREADS, Runnable::run),
                     StoreThreads.pool("backup-bulk-", 1, task -> {
                         ThreadMXBean threads = ManagementFactory.getThreadMXBean();

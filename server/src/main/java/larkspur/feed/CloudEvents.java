@@ -21,6 +21,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
+import larkspur.spi.TraceContext;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -69,9 +70,8 @@ final class CloudEvents {
                             ITU.formatUtcMilli(
                                     Instant.ofEpochMilli(event.getAt()).atOffset(ZoneOffset.UTC)))
                     .writeNumberProperty("ordersequence", event.getSequence());
-            if (!event.getTraceparent().isEmpty()) {
-                json.writeStringProperty("traceparent", event.getTraceparent());
-            }
+            writeIfAny(json, "traceparent", TraceContext.parentIn(event.getTraceparent()));
+            writeIfAny(json, "tracestate", TraceContext.stateIn(event.getTraceparent()));
             json.writeStringProperty("datacontenttype", "application/json")
                     .writeObjectPropertyStart("data")
                     .writeStringProperty("order", id)
@@ -101,6 +101,8 @@ final class CloudEvents {
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {
+        writeIfAny(json, "reference", event.getReference());
+        writeIfAny(json, "by", event.getBy());
         if (event.hasRefund()) {
             json.writeStringProperty("refund", event.getRefund().getId())
                     .writeNumberProperty("amount", event.getRefund().getAmount());
@@ -145,6 +147,7 @@ final class CloudEvents {
         basket.lines(true);
         basket.adjustmentsField();
         basket.metadataField();
+        basket.privateMetadataField();
         return new String(json.toByteArray(), UTF_8);
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.spi.TraceContext;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.InvalidRecordException;
@@ -120,7 +121,14 @@ public final class KafkaSink implements Sink {
         var record = new ProducerRecord<>(topic, partition, key, CloudEvents.write(event));
         record.headers().add("content-type", CONTENT_TYPE);
         if (!event.getTraceparent().isEmpty()) {
-            record.headers().add("traceparent", event.getTraceparent().getBytes(US_ASCII));
+            record.headers()
+                    .add(
+                            "traceparent",
+                            TraceContext.parentIn(event.getTraceparent()).getBytes(US_ASCII));
+        }
+        String state = TraceContext.stateIn(event.getTraceparent());
+        if (!state.isEmpty()) {
+            record.headers().add("tracestate", state.getBytes(US_ASCII));
         }
         return record;
     }

@@ -28,6 +28,7 @@ import javax.net.ssl.SSLException;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.platform.Seal;
 import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 
 /**
  * An HTTP receiver, which gets each page of events as one signed batch of CloudEvents. Each send has a virtual thread, so a slow receiver
@@ -65,7 +66,7 @@ public final class WebhookSink implements Sink {
     }
 
     WebhookSink(FeedSettings settings, Trust trust, Duration timeout) {
-        this.url = URI.create(settings.brokers());
+        this.url = Urls.forJdk(URI.create(settings.brokers()));
         this.destination = Destination.ofWebhook(
                 HexFormat.of().formatHex(Seal.sha256(settings.brokers().getBytes(UTF_8)), 0, Long.BYTES));
         this.signer = new WebhookSigner(settings.secrets());

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.api.Cluster;
+import larkspur.api.RecentLatency;
 import larkspur.api.v1.GroupHealth;
 import larkspur.api.v1.NodeHealth;
 import larkspur.api.v1.NodeReport;
@@ -23,6 +25,7 @@ import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one node's part of the health report every second: of itself, of the groups that it leads, and of their providers. Use it on the loop. */
@@ -46,6 +49,7 @@ public final class HealthMonitor {
     private final ProviderWatch providers;
     private final Supplier<Duration> eraseWithin;
     private final ShardReadings readings;
+    private final LatencyHistory history;
     private final List<Check> checks = new ArrayList<>();
     private final Map<GroupId, Judged> groups = new LinkedHashMap<>();
     private @Nullable NodeHealth latest;
@@ -64,7 +68,8 @@ public final class HealthMonitor {
         this.placement = placement;
         this.providers = providers;
         this.eraseWithin = eraseWithin;
-        this.readings = new ShardReadings(loop, cluster);
+        this.history = new LatencyHistory(loop);
+        this.readings = new ShardReadings(loop, cluster, history);
         add(NodeChecks::judge);
         add(new LatencyCheck(loop));
     }
@@ -84,6 +89,10 @@ public final class HealthMonitor {
                         .setAgeMillis(
                                 Duration.ofNanos(loop.nanoTime() - latestNanos).toMillis())
                         .build());
+    }
+
+    public LatencyHistory history() {
+        return history;
     }
 
     /** The last answer about the backlog of a shard that this node leads. */
@@ -120,6 +129,8 @@ public final class HealthMonitor {
         operations.forEach(operation -> OperationRules.judgeOnNode(operation, findings));
         checks.forEach(check -> findings.run(() -> check.look(report, findings)));
 
+        remember(findings.measures(), operations);
+
         NodeHealth.Builder health = NodeHealth.newBuilder()
                 .addAllOperations(operations)
                 .putAllMeasures(findings.measures())
@@ -129,6 +140,22 @@ public final class HealthMonitor {
         groups.values().forEach(judged -> health.addGroups(judged.health));
         latest = health.build();
         latestNanos = loop.nanoTime();
+    }
+
+    private void remember(Map<String, Double> measures, List<OperationHealth> operations) {
+        history.forgetOld();
+        for (String kind : List.of("accept_p99", "read_p99", "paused")) {
+            Double millis = measures.get(kind + "_ms");
+            if (millis != null) {
+                history.note(kind, "node " + cluster.self(), (long) (millis * 1000));
+            }
+        }
+        for (OperationHealth operation : operations) {
+            Histogram answered = RecentLatency.sumOf(Stream.of(operation.getLatency()));
+            if (operation.getNeeded() && answered.getTotalCount() > 0) {
+                history.note("provider_p99", OperationRules.subjectOf(operation), answered.getValueAtPercentile(99));
+            }
+        }
     }
 
     private void judgeGroup(GroupId group, NodeReport.Replica leader, NodeReport report) {

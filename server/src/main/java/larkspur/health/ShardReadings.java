@@ -40,9 +40,11 @@ final class ShardReadings {
 
     private final Loop loop;
     private final Cluster cluster;
+    private final LatencyHistory history;
     private final Map<Integer, Shard> shards = new HashMap<>();
 
-    ShardReadings(Loop loop, Cluster cluster) {
+    ShardReadings(Loop loop, Cluster cluster, LatencyHistory history) {
+        this.history = history;
         this.loop = loop;
         this.cluster = cluster;
     }
@@ -68,9 +70,11 @@ final class ShardReadings {
         shard.askedAtCommit = commit;
         cluster.ask(number, READ_BACKLOG, Duration.ZERO, outcome -> {
             shard.asking = false;
+            history.note("shard_answer", "shard " + number, (loop.nanoTime() - shard.unansweredSinceNanos) / 1000);
             if (outcome instanceof Cluster.Answered(Reply reply) && reply.hasBacklog()) {
                 shard.reply = reply;
                 shard.unanswered = false;
+                history.note("oldest_pending", "shard " + number, reply.getOldestPendingMillis() * 1000);
             }
         });
     }

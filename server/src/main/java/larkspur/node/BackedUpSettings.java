@@ -40,10 +40,12 @@ public record BackedUpSettings(Settings row) {
         return new BackedUpSettings(row.build());
     }
 
-    /** Without the archive and the feed. */
+    /** Without the archive, the feed and the collector of traces. */
     public BackedUpSettings detached() {
         Settings.Builder rest = row.toBuilder().putByName(DETACHED, Setting.getDefaultInstance());
-        flags(flag -> flag.startsWith(ClusterOption.ARCHIVE.flag) || flag.startsWith(ClusterOption.FEED.flag))
+        flags(flag -> flag.startsWith(ClusterOption.ARCHIVE.flag)
+                        || flag.startsWith(ClusterOption.FEED.flag)
+                        || flag.equals(ClusterOption.OTLP_ENDPOINT.flag))
                 .forEach(rest::removeByName);
         return new BackedUpSettings(rest.build());
     }

@@ -16,7 +16,7 @@ final class Checks {
 
     static void requireNodeUrl(String option, URI url) {
         requireHttp(option, url);
-        require(url.getPort() > 0, "%s: %s needs a port, as in http://10.0.0.1:8080", option, url);
+        require(url.getPort() > 0, "%s: %s needs a port, as in http://10.0.0.1:8080%s", option, url, Urls.hint(url));
     }
 
     static void requireHttp(String option, URI url) {
@@ -28,7 +28,12 @@ final class Checks {
     /** Unresolved, since a name may move to a new machine. */
     static InetSocketAddress address(String option, String text) {
         URI address = URI.create("//" + text);
-        require(address.getHost() != null && address.getPort() > 0, "%s: '%s' is not like 10.0.0.1:8180", option, text);
+        require(
+                address.getHost() != null && address.getPort() > 0,
+                "%s: '%s' is not like 10.0.0.1:8180%s",
+                option,
+                text,
+                Urls.hint(address));
         return InetSocketAddress.createUnresolved(address.getHost(), address.getPort());
     }
 
@@ -59,7 +64,7 @@ final class Checks {
     }
 
     /** The URL of a service that nodes send to. No message quotes it, since its path may hold a secret. */
-    static URI privateUrl(String option, String text) {
+    static URI url(String option, String text) {
         URI url;
         try {
             url = new URI(text);
@@ -67,14 +72,17 @@ final class Checks {
             throw new IllegalArgumentException(
                     option + " must be a URL, like https://example.com/path, with no spaces");
         }
-        require(
-                Urls.isHttp(url),
-                "%s must be a URL like https://example.com/path, whose host has no underscore",
-                option);
+        require(Urls.isHttp(url), "%s must be a URL like https://example.com/path%s", option, Urls.hint(url));
         require(
                 url.getRawUserInfo() == null && url.getRawFragment() == null,
                 "%s may have no user, password or #fragment",
                 option);
+        return url;
+    }
+
+    /** The same, for a service whose traffic the network must not read. */
+    static URI privateUrl(String option, String text) {
+        URI url = url(option, text);
         require(
                 Urls.hasTls(url) || isThisMachine(url),
                 "%s must begin with https://, unless its host is localhost, 127.0.0.1 or [::1]",

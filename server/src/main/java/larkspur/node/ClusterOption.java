@@ -50,6 +50,8 @@ public enum ClusterOption {
     FEED_TOPIC("--feed-topic", false, settings -> settings.feed().topic()),
     FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties()),
     FEED_SECRET("--feed-secret", true),
+    OTLP_ENDPOINT("--otlp-endpoint", false),
+    OTLP_HEADERS("--otlp-headers", true),
     STAFF_ISSUER("--staff-issuer", false),
     STAFF_AUDIENCE("--staff-audience", false),
     STAFF_JWKS("--staff-jwks", false),

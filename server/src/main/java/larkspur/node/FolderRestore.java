@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import larkspur.archive.StoreAddress;
+import larkspur.archive.ObjectStore;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.Restore;
 import larkspur.backup.RestoreSource;
@@ -38,8 +38,8 @@ public final class FolderRestore {
     private final Restore restore;
 
     /** Reads where the backup ends, and writes nothing. */
-    public FolderRestore(StoreAddress from, ClusterSecret secret, Restore.Choice choice) throws IOException {
-        restore = new Restore(new BackupFiles(new RestoreSource(from.open()), secret), choice, readers);
+    public FolderRestore(ObjectStore from, ClusterSecret secret, Restore.Choice choice) throws IOException {
+        restore = new Restore(new BackupFiles(new RestoreSource(from), secret), choice, readers);
     }
 
     public BackedUpSettings settings() {

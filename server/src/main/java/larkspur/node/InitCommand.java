@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.ObjectStore;
+import larkspur.transport.Trust;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -33,6 +34,9 @@ public final class InitCommand implements Callable<Integer> {
     @Mixin
     ArchiveOptions archiveOptions;
 
+    @Mixin
+    BucketCaOption bucketCa = new BucketCaOption();
+
     @Override
     public Integer call() throws IOException {
         if (DataFolder.hasId(dataDir)) {
@@ -40,13 +44,15 @@ public final class InitCommand implements Callable<Integer> {
                     + " belongs to a cluster already. Start its node, or found the new cluster on an empty folder");
         }
         ArchiveSettings archive;
+        Trust trust;
         try {
             archive = archiveOptions.settings(dataDir);
+            trust = bucketCa.trust();
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
         if (archive.isOn()) {
-            requireUnused(archive.store().open());
+            requireUnused(archive.store().openTrusting(trust));
         }
         spec.commandLine()
                 .getOut()

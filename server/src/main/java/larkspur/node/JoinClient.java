@@ -19,6 +19,7 @@ import larkspur.node.v1.Application;
 import larkspur.node.v1.JoinResponse;
 import larkspur.platform.Seal;
 import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 
 /** Calls the {@link JoinEndpoint} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */
 public final class JoinClient {
@@ -68,7 +69,7 @@ public final class JoinClient {
     HttpResponse<byte[]> ask(URI member, Application application) throws IOException, InterruptedException {
         return trust.blockingClient()
                 .send(
-                        HttpRequest.newBuilder(member.resolve(JoinEndpoint.PATH))
+                        HttpRequest.newBuilder(Urls.forJdk(member.resolve(JoinEndpoint.PATH)))
                                 .timeout(application.hasNode() ? CONNECTING : DECIDING)
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                                         Seal.ofApplications(secret).close(application.toByteArray())))

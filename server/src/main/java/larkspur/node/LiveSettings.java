@@ -38,6 +38,7 @@ import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Stores;
+import larkspur.tracing.Collector;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,6 +197,10 @@ public final class LiveSettings {
     int revisionOf(ClusterOption option) {
         return row().getByNameOrDefault(option.flag, Setting.getDefaultInstance())
                 .getRevision();
+    }
+
+    Collector collector() {
+        return new Collector(text(ClusterOption.OTLP_ENDPOINT), text(ClusterOption.OTLP_HEADERS));
     }
 
     PrivacySettings privacy() {

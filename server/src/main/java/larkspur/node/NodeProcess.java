@@ -37,6 +37,7 @@ import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.storage.IndexCache;
+import larkspur.tracing.Tracing;
 import larkspur.transport.Halt;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
@@ -58,6 +59,9 @@ final class NodeProcess {
     private static final Duration LONGEST_STOP = Duration.ofSeconds(7);
 
     private static final String WARMING_UP = "It is warming up.";
+
+    /** How the node reaches what is neither a node nor a provider. */
+    record Outside(Archive.Setup archive, Backup.Setup backup, Trust receivers) {}
 
     /**
      * @param addresses empty for a founder
@@ -96,7 +100,7 @@ final class NodeProcess {
             Security security,
             Optional<JoinState> admission,
             Optional<JoinResponse> member,
-            Archive.Setup archive,
+            Outside outside,
             DiskRoom room,
             WarmUp warmUp)
             throws InterruptedException {
@@ -124,7 +128,7 @@ final class NodeProcess {
                 settings.clusterSecret(),
                 security.identity());
         Running running = loop.call(() -> {
-            Running started = start(settings, security, admission, archive, room, loop, pace, network);
+            Running started = start(settings, security, admission, outside, room, loop, pace, network);
             if (othersCallElsewhere) {
                 started.node.routes().refuseOtherAdapters(reason -> halt(reason, ExitCode.USAGE));
             }
@@ -183,7 +187,7 @@ final class NodeProcess {
             NodeSettings settings,
             Security security,
             Optional<JoinState> admission,
-            Archive.Setup archive,
+            Outside outside,
             DiskRoom room,
             NettyLoop loop,
             Pace pace,
@@ -205,6 +209,7 @@ final class NodeProcess {
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(JoinState::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
+        Tracing tracing = new Tracing(settings.id(), outside.receivers());
         Node node = Node.start(
                 Releases.CURRENT,
                 settings,
@@ -219,11 +224,11 @@ final class NodeProcess {
                         FaultHook.NONE),
                 stores,
                 folder.disk(),
-                new ProviderClients(security.providers(), loop),
+                new ProviderClients(security.providers(), loop, tracing),
                 new LoadSignals(FLOOR_PER_SECOND, room::isShort, room::isFilling),
-                archive,
-                feed -> Sink.open(feed, Trust.SYSTEM),
-                Backup.Setup.real());
+                outside.archive(),
+                feed -> Sink.open(feed, outside.receivers()),
+                outside.backup());
         BooleanSupplier isCalling =
                 () -> node.directory().hasCaughtUp() && node.routes().areOpen();
         RegionTerms.serveRelease050(network, isCalling);
@@ -242,6 +247,7 @@ final class NodeProcess {
         network.knowSeats(node.directory().clusterMap()::eraOfSeat);
         network.knowLeavers(node.directory().clusterMap()::hasLeft);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        registry.config().meterFilter(new MetricHelp());
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         NodeMetrics.show(node, registry);
         NodeMetrics.show(indexes, registry);
@@ -250,6 +256,8 @@ final class NodeProcess {
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         node.settings().govern(api);
+        node.settings().follow(() -> tracing.follow(node.settings().collector()));
+        api.traceWith(tracing);
         JoinEndpoint joinEndpoint =
                 new JoinEndpoint(settings, admission.isEmpty(), isCalling, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =

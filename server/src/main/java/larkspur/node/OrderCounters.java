@@ -1,9 +1,11 @@
 package larkspur.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import larkspur.intake.backlog.Setbacks;
 import larkspur.intake.v1.OrderCounts;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -45,6 +47,15 @@ final class OrderCounters {
         long accepted = handed.getAccepted() - counted.getAccepted();
         long settled = handed.getSettled() - counted.getSettled();
         if (accepted >= 0 && settled >= 0 && reply.hasCounts()) {
+            for (int place = 0; place < handed.getSetbacksCount(); place++) {
+                long more = handed.getSetbacks(place) - Setbacks.at(counted.getSetbacksList(), place);
+                if (more > 0) {
+                    String status = Setbacks.statusAt(place).name().toLowerCase(Locale.ROOT);
+                    String reason = Setbacks.reasonAt(place).name().toLowerCase(Locale.ROOT);
+                    registry.counter("larkspur.orders.setbacks", "status", status, "reason", reason)
+                            .increment((double) more);
+                }
+            }
             counted = handed;
             registry.counter("larkspur.orders.accepted").increment((double) accepted);
             registry.counter("larkspur.orders.settled").increment((double) settled);

@@ -171,7 +171,7 @@ final class Rehearsal {
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                 Archive.Setup.real(StoreAddress::open),
                 KafkaSink::new,
-                Backup.Setup.real());
+                Backup.Setup.real(StoreAddress::open));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         return new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);

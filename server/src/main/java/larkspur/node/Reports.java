@@ -3,11 +3,13 @@ package larkspur.node;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import larkspur.api.v1.LatencySeries;
 import larkspur.api.v1.NodeHealth;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.gate.Gate;
@@ -29,6 +31,7 @@ final class Reports {
     private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
     private Consumer<NodeReport.Builder> addition = _ -> {};
     private Supplier<Optional<NodeHealth>> health = Optional::empty;
+    private Supplier<List<LatencySeries>> latencies = List::of;
 
     Reports(
             NodeContext world,
@@ -67,8 +70,19 @@ final class Reports {
         }
     }
 
-    void takeHealthFrom(Supplier<Optional<NodeHealth>> latest) {
+    void askForLatency(int node, Consumer<Optional<NodeReport>> callback) {
+        if (node == world.node()) {
+            callback.accept(Optional.of(NodeReport.newBuilder()
+                    .addAllLatencyHistory(latencies.get())
+                    .build()));
+        } else {
+            send(node, NodeMessage.newBuilder().setWantsLatency(true), callback);
+        }
+    }
+
+    void takeHealthFrom(Supplier<Optional<NodeHealth>> latest, Supplier<List<LatencySeries>> history) {
         health = latest;
+        latencies = history;
     }
 
     /** For a node that may be alive behind a cut link. */
@@ -99,6 +113,8 @@ final class Reports {
                         message.toBuilder().setReport(report.toByteString()).build()));
         if (message.getWantsHealth()) {
             askForHealth(world.node(), reply);
+        } else if (message.getWantsLatency()) {
+            askForLatency(world.node(), reply);
         } else {
             ask(message.hasAbout() ? message.getAbout() : world.node(), reply);
         }

@@ -91,10 +91,12 @@ record SettingsEditor(
                         case ARCHIVE, ARCHIVE_ENDPOINT, ARCHIVE_REGION, FEED, FEED_TOPIC ->
                             new SettingsAccess.Text(text);
                         case PAYMENT_URL, WAREHOUSE_URL -> new SettingsAccess.Text(text);
-                        case STAFF_ISSUER, STAFF_AUDIENCE, STAFF_NAME_CLAIM -> new SettingsAccess.Text(text);
+                        case OTLP_ENDPOINT, STAFF_ISSUER, STAFF_AUDIENCE, STAFF_NAME_CLAIM ->
+                            new SettingsAccess.Text(text);
                         case STAFF_JWKS -> new SettingsAccess.File(StaffSettings.keyIdsIn(text));
                         case FEED_PROPERTIES -> new SettingsAccess.SecretFile();
                         case FEED_SECRET,
+                                OTLP_HEADERS,
                                 ARCHIVE_ACCESS_KEY,
                                 ARCHIVE_SECRET_KEY,
                                 STOREFRONT_KEY,

@@ -29,6 +29,7 @@ import larkspur.feed.FeedSettings;
 import larkspur.feed.ProducerSettings;
 import larkspur.platform.Durations;
 import larkspur.platform.Feature;
+import larkspur.tracing.Collector;
 
 /**
  * Turns an operator's values into the cluster's next settings. They must pass the same checks as a starting node's options.
@@ -147,6 +148,10 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                 text.apply(ClusterOption.STAFF_AUDIENCE),
                 text.apply(ClusterOption.STAFF_JWKS),
                 text.apply(ClusterOption.STAFF_NAME_CLAIM));
+        Collector collector = collector();
+        stored.put(ClusterOption.OTLP_ENDPOINT, collector.endpoint());
+        stored.put(ClusterOption.OTLP_HEADERS, collector.headers());
+        requireVersion(stored, ClusterOption.OTLP_ENDPOINT, Feature.TRACES, clusterVersion);
         stored.put(ClusterOption.FEED_SECRET, next.feed().secrets());
         stored.put(ClusterOption.STAFF_ISSUER, staff.issuer());
         stored.put(ClusterOption.STAFF_AUDIENCE, staff.audience());
@@ -155,6 +160,20 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
         requireVersion(stored, ClusterOption.FEED_SECRET, Feature.WEBHOOKS, clusterVersion);
         ClusterOption.STAFF.forEach(option -> requireVersion(stored, option, Feature.NAMED_STAFF, clusterVersion));
         return stored;
+    }
+
+    /** Spans hold no secret, so only headers need TLS. */
+    private Collector collector() {
+        String endpoint = text.apply(ClusterOption.OTLP_ENDPOINT);
+        if (endpoint.isEmpty() || endpoint.equals("off")) {
+            return Collector.NONE;
+        }
+        Collector collector = new Collector(endpoint, text.apply(ClusterOption.OTLP_HEADERS));
+        URI url = collector.headersByName().isEmpty()
+                ? Checks.url("--otlp-endpoint", endpoint)
+                : Checks.privateUrl("--otlp-endpoint", endpoint);
+        Checks.require(url.getRawQuery() == null, "--otlp-endpoint may have no query");
+        return collector;
     }
 
     private static void requireVersion(

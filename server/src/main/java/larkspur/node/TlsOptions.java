@@ -31,6 +31,13 @@ final class TlsOptions {
     private @Nullable Path providerCa;
 
     @Option(
+            names = "--receiver-ca",
+            paramLabel = "FILE",
+            description =
+                    "The CAs of the webhook's receiver and of the collector of traces (default: the JDK's public ones).")
+    private @Nullable Path receiverCa;
+
+    @Option(
             names = "--payment-key",
             defaultValue = "",
             paramLabel = "KEY",
@@ -49,6 +56,10 @@ final class TlsOptions {
             description =
                     "Listen, and call providers or a bucket, beyond loopback without TLS. The network can then read keys, orders and payment tokens.")
     private boolean allowPlaintext;
+
+    Trust receivers() {
+        return Trust.of(receiverCa);
+    }
 
     /** Reads no file. */
     void check(String listen, String option, List<URI> nodes) {

@@ -28,6 +28,7 @@ import larkspur.platform.Buckets;
 import larkspur.platform.Releases;
 import larkspur.spi.Call;
 import larkspur.spi.Subject;
+import larkspur.spi.TraceContext;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -259,7 +260,13 @@ public final class HttpProvider implements Provider {
     }
 
     private static Headers traced(Subject order, Headers headers) {
-        return order.traceparent().isEmpty() ? headers : headers.with("traceparent", order.traceparent());
+        String context = order.traceparent();
+        if (context.isEmpty()) {
+            return headers;
+        }
+        Headers traced = headers.with("traceparent", TraceContext.parentIn(context));
+        String state = TraceContext.stateIn(context);
+        return state.isEmpty() ? traced : traced.with("tracestate", state);
     }
 
     /** A proxy can give any status after it has passed the call on, so only the body can show that nothing executed. */

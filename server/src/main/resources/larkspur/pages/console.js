@@ -1,20 +1,24 @@
 // The operator's console: signing in, the frame around the views, and the polling that feeds them.
+import { actions } from "./console/actions.js";
 import { actionsUnderWay } from "./console/confirm.js";
 import { deadLetters } from "./console/dead-letters.js";
 import { attention } from "./console/health.js";
+import { latency } from "./console/latency.js";
 import { nodes } from "./console/nodes.js";
 import { orderSearch } from "./console/order-search.js";
 import { overview } from "./console/overview.js";
-import { badge, notice } from "./console/parts.js";
+import { author, badge, notice } from "./console/parts.js";
 import { pollIntervalMs, Readings } from "./console/readings.js";
 import { refunds } from "./console/refunds.js";
-import { api, isSignedIn, signIn, signOut } from "./console/session.js";
+import { api, identify, isBehindProxy, isSignedIn, signedInAs, signIn, signOut } from "./console/session.js";
 import { moment, short } from "./format.js";
 import { pause, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
-const VIEWS = new Map(Object.entries({ overview, nodes, "dead-letters": deadLetters, refunds, orders: orderSearch }));
+const VIEWS = new Map(
+  Object.entries({ overview, nodes, latency, "dead-letters": deadLetters, refunds, orders: orderSearch, actions }),
+);
 
 /** A node waits a second for each node and shard. One that takes this much longer than a round is frozen or cut off. */
 const OVERDUE_AFTER_MS = 5000;
@@ -146,7 +150,8 @@ async function submitKey(event) {
     poll();
     pollHealth();
   } catch (failure) {
-    state.signInTrouble = failure.status === 401 ? "That is not one of this cluster's keys." : failure.message;
+    state.signInTrouble =
+      failure.status === 401 && !typed.includes(".") ? "That is not one of this cluster's keys." : failure.message;
   }
   signingIn = false;
   draw();
@@ -159,7 +164,7 @@ function signInPage() {
     <form class="card stack" @submit=${submitKey}>
       ${brand}
       <h1>Sign in to the console</h1>
-      <label class="field"><span>Operator's key</span><input name="key" type="password" autocomplete="current-password" required autofocus></label>
+      <label class="field"><span>Operator's key, or your token</span><input name="key" type="password" autocomplete="current-password" required autofocus></label>
       <div role="alert">${state.signInTrouble && notice("bad", state.signInTrouble)}</div>
       <button class="filled busy">Sign in</button>
       <p class="quiet small">After <code>larkspur up</code>, it is <code>operator_key</code> in that folder's <code>cluster.json</code>.
@@ -203,7 +208,8 @@ function consolePage() {
       <nav aria-label="Views">${[...VIEWS].map(link)}</nav>
       <div class="row">
         ${contact()}
-        <button class="subtle" @click=${signOut}>Sign out</button>
+        ${signedInAs()?.startsWith("staff:") ? html`<span class="quiet small wide-only">${author(signedInAs())}</span>` : ""}
+        ${isBehindProxy() ? "" : html`<button class="subtle" @click=${signOut}>Sign out</button>`}
       </div>
     </header>
     <main class="console stack">
@@ -240,7 +246,10 @@ addEventListener("hashchange", () => {
   }
 });
 draw();
-if (isSignedIn()) {
+// Without a key, a proxy may yet add a token. Whoever has typed a key meanwhile is polling already.
+const hadKey = isSignedIn();
+const identified = identify();
+if (hadKey || (await identified.then(isBehindProxy))) {
   poll();
   pollHealth();
 }

@@ -11,11 +11,46 @@ function digitsOf(currency) {
   return Number(Object.keys(DIGITS).find((count) => DIGITS[count].includes(currency)) ?? 2);
 }
 
-/** The minor units in an amount such as 12.50, or null unless it is one. A comma is refused, since it may separate thousands. */
-export function parseMoney(text, currency) {
-  const [amount, whole, fraction = ""] = /^(\d{0,12})(?:\.(\d+))?$/.exec(text.trim()) ?? [];
+function partOf(type, options, locale) {
+  const parts = new Intl.NumberFormat(locale, options).formatToParts(1e6);
+  return parts.find((part) => part.type === type)?.value ?? "";
+}
+
+/** The text without its currency's own code or sign. Another currency's stays, and makes it no amount. */
+function withoutCurrency(text, currency, locale) {
+  const signs = ["symbol", "narrowSymbol"].map((currencyDisplay) =>
+    partOf("currency", { style: "currency", currency, currencyDisplay }, locale),
+  );
+  return [currency, ...signs].reduce((rest, sign) => {
+    const mark = sign.normalize("NFKC").toUpperCase();
+    return (
+      rest.startsWith(mark) ? rest.slice(mark.length) : rest.endsWith(mark) ? rest.slice(0, -mark.length) : rest
+    ).trim();
+  }, text.normalize("NFKC").toUpperCase().trim());
+}
+
+/**
+ * The minor units in an amount such as 12.50, 12,50 €, $1,000.00 or 1 000, or null unless it is one. A lone separator before three
+ * digits may mean thousands or decimals, and counts only where the reader's locale and the currency leave one reading.
+ */
+export function parseMoney(text, currency, locale) {
   const digits = digitsOf(currency);
-  return amount && fraction.length <= digits ? Number(whole + fraction.padEnd(digits, "0")) : null;
+  const amount = withoutCurrency(text, currency, locale);
+  const [lone, separator] = /^[1-9]\d{0,2}([.,])\d{3}$/.exec(amount) ?? [];
+  const groups = separator === partOf("group", {}, locale);
+  if (lone && groups === digits >= 3) {
+    return null;
+  }
+  const shape =
+    /^(?<whole>\d{0,12}|[1-9]\d{0,2}(?<group>[., '’])(?:\d{2,3}\k<group>){0,3}\d{3})(?:(?<point>[.,])(?<fraction>\d+))?$/;
+  const {
+    whole = "",
+    group,
+    point,
+    fraction = "",
+  } = shape.exec(groups ? amount.replace(separator, "") : amount)?.groups ?? {};
+  const isAmount = whole + fraction !== "" && fraction.length <= digits && (!point || point !== group);
+  return isAmount ? Number(whole.replace(/\D/g, "") + fraction.padEnd(digits, "0")) : null;
 }
 
 export function money(minorUnits, currency) {

@@ -11,7 +11,7 @@ const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
 const MOST_FOLLOWED = 3;
 /** All of a browser's windows share those six unless the protocol has streams, and a list then queues until some wait ends. */
-const WAIT = ["h2", "h3"].includes(performance.getEntriesByType("navigation")[0]?.nextHopProtocol) ? "20s" : "2s";
+const WAIT = ["h2", "h3"].includes(performance.getEntriesByType("navigation")[0]?.nextHopProtocol) ? "10s" : "2s";
 /** No more than this are listed unasked, however many are open. */
 const MOST_UNASKED = 100;
 const LIST_EVERY_MS = 10_000;
@@ -82,7 +82,10 @@ function askingShop(order) {
   const refundable = offers("refund") && order.charge === "charged" && order.refunds.length === 0;
   // Once the order shows the change, the shop's doubt about it is out of date.
   const shown = order.status === "cancelled" || awaits(order, "cancellation") || order.refunds.length > 0;
-  const said = !shown && account.shopSaid.get(order.id);
+  const tooLate = order.status === "confirmed" && account.asking?.ask === "cancel" && account.asking.id === order.id;
+  const said =
+    !shown &&
+    (tooLate ? "It is too late to cancel: the order was confirmed meanwhile." : account.shopSaid.get(order.id));
   return html`${cancellable ? offer("cancel", order) : ""}
     ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
 }

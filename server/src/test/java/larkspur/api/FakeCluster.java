@@ -179,6 +179,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public void latencyHistory(int node, Consumer<Optional<NodeReport>> callback) {
+        report(node, callback);
+    }
+
+    @Override
     public void health(Consumer<ClusterHealth> callback) {
         new HealthGathering(loop, this::report).gather(topology(), shards(), callback);
     }

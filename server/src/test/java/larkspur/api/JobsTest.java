@@ -207,9 +207,9 @@ class JobsTest {
         assertThat(page.remove("next_cursor").isString()).isTrue();
         assertThat((JsonNode) page).isEqualTo(json("""
                 {"actions": [
-                  {"at": "1970-01-01T00:00:02.001Z", "verb": "replay", "customer": null, "order": null, "job": "replay_1",
+                  {"at": "1970-01-01T00:00:02.001Z", "verb": "replay", "by": null, "customer": null, "order": null, "job": "replay_1",
                    "filter": {"service": null, "reason": null}},
-                  {"at": "1970-01-01T00:00:01.001Z", "verb": "cancel", "customer": "c1", "order": "o1", "job": null, "filter": null}],
+                  {"at": "1970-01-01T00:00:01.001Z", "verb": "cancel", "by": null, "customer": "c1", "order": "o1", "job": null, "filter": null}],
                  "unanswered_shards": [2]}"""));
     }
 

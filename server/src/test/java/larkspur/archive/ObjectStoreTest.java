@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import larkspur.transport.Trust;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,7 +94,8 @@ class ObjectStoreTest {
                 URI.create(System.getenv("S3_ENDPOINT")),
                 "us-east-1",
                 System.getenv("S3_ACCESS_KEY"),
-                secretKey);
+                secretKey,
+                Trust.SYSTEM);
     }
 
     private static void keepsTheContract(ObjectStore objectStore) throws IOException {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,8 @@ class S3ObjectStoreTest {
         store = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::answer);
         store.start();
         URI endpoint = URI.create("http://127.0.0.1:" + store.getAddress().getPort());
-        objectStore = new S3ObjectStore(URI.create("s3://orders/shop"), endpoint, "us-east-1", "access", "secret");
+        objectStore = new S3ObjectStore(
+                URI.create("s3://orders/shop"), endpoint, "us-east-1", "access", "secret", Trust.SYSTEM);
     }
 
     @AfterEach

@@ -110,7 +110,7 @@ final class LoneNode {
                                     new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
                                     Archive.Setup.real(StoreAddress::open),
                                     KafkaSink::new,
-                                    Backup.Setup.real())
+                                    Backup.Setup.real(StoreAddress::open))
                             .cluster();
                 })
                 .start(0);

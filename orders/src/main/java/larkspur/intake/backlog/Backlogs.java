@@ -172,16 +172,21 @@ public final class Backlogs {
                 .collect(Collectors.partitioningBy(each -> each.getProcess() == counted.getProcess()));
         OrderCounts before =
                 isOwn.getOrDefault(true, List.of()).stream().findFirst().orElse(counted);
-        if (!before.equals(counted) || totals.getUncountedAccepted() + totals.getUncountedSettled() == 0) {
+        if (!before.equals(counted)
+                || totals.getUncountedAccepted() + totals.getUncountedSettled() + totals.getUncountedSetbacksCount()
+                        == 0) {
             return before;
         }
         OrderCounts handed = before.toBuilder()
                 .setAccepted(before.getAccepted() + totals.getUncountedAccepted())
                 .setSettled(before.getSettled() + totals.getUncountedSettled())
+                .clearSetbacks()
+                .addAllSetbacks(Setbacks.sum(before.getSetbacksList(), totals.getUncountedSetbacksList()))
                 .build();
         Totals.Builder next = totals.toBuilder()
                 .clearUncountedAccepted()
                 .clearUncountedSettled()
+                .clearUncountedSetbacks()
                 .clearHanded()
                 .addHanded(handed);
         isOwn.getOrDefault(false, List.of()).stream().limit(EARLIER_TAKERS).forEach(next::addHanded);

@@ -66,8 +66,10 @@ public final class PersonalData {
     }
 
     public static ByteString removedFrom(ByteString basket) {
-        Basket.Builder rest =
-                Bytes.decode(Basket.parser(), basket).toBuilder().clearShipTo().clearMetadata();
+        Basket.Builder rest = Bytes.decode(Basket.parser(), basket).toBuilder()
+                .clearShipTo()
+                .clearMetadata()
+                .clearPrivateMetadata();
         rest.getLinesBuilderList().forEach(Line.Builder::clearMetadata);
         if (rest.hasCheckout()) {
             rest.getCheckoutBuilder().clearReturnUrl();

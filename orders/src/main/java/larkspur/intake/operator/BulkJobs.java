@@ -345,7 +345,7 @@ public final class BulkJobs {
         if (dropsUnseen
                 || chargesUnseen
                 || isNotStuck
-                || OperatorCommands.apply(verb, order, "").isPresent()) {
+                || OperatorCommands.apply(verb, order, "", job.getBy()).isPresent()) {
             refuse(job);
         } else if (order.awaitsNote()) {
             AwaitedNotes.add(tx, entry, letter.order(), letters);

@@ -62,7 +62,8 @@ public final class OrderActions {
                 return stale.get();
             }
         }
-        Optional<Refusal> refusal = OperatorCommands.apply(verb, order.get(), request.getPaymentToken());
+        Optional<Refusal> refusal =
+                OperatorCommands.apply(verb, order.get(), request.getPaymentToken(), request.getBy());
         if (refusal.isPresent()) {
             // A request that waits behind a wish has done nothing yet. Like a repeat, it is then asked again as it is.
             return refuse(refusal.get(), order.get()).setRepeated(refusal.get() == Refusal.NOT_NOTED);

@@ -7,6 +7,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.letters.RefusedUndos;
+import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
@@ -27,15 +28,16 @@ public final class OperatorCommands {
      * StoredOrder#awaitsNote awaits a note}.
      *
      * @param paymentToken for a replay: a new one, or ""
+     * @param by see {@link Authorship#record}
      */
-    public static Optional<Refusal> apply(Verb verb, StoredOrder order, String paymentToken) {
+    public static Optional<Refusal> apply(Verb verb, StoredOrder order, String paymentToken, String by) {
         if (Withholding.holdsUp(order.tx(), order.ref())) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         return switch (verb) {
-            case REPLAY -> replay(order, paymentToken);
-            case CANCEL -> cancel(order);
-            case DISMISS -> dismiss(order);
+            case REPLAY -> replay(order, paymentToken, by);
+            case CANCEL -> cancel(order, by);
+            case DISMISS -> dismiss(order, by);
             case STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
@@ -53,14 +55,14 @@ public final class OperatorCommands {
                         .noneMatch(letter -> RefusedUndos.isUnconfirmed(order, letter.getStep()));
     }
 
-    private static Optional<Refusal> cancel(StoredOrder order) {
+    private static Optional<Refusal> cancel(StoredOrder order, String by) {
         if (!order.state().isFinal()) {
-            return wish(order, Decision.CANCELLED);
+            return wish(order, Decision.CANCELLED, Verb.CANCEL, by);
         }
         return order.status() == Status.CANCELLED ? Optional.empty() : Optional.of(Refusal.NOT_CANCELLABLE);
     }
 
-    private static Optional<Refusal> dismiss(StoredOrder order) {
+    private static Optional<Refusal> dismiss(StoredOrder order, String by) {
         OrderState state = order.state();
         if (!takesDismissal(order)) {
             return Optional.of(Refusal.NOT_DISMISSIBLE);
@@ -72,23 +74,28 @@ public final class OperatorCommands {
                         .allMatch(letter -> earlier.steps().contains(letter.getStep()))) {
             return Optional.of(Refusal.NOT_NOTED);
         }
-        return wish(order, Decision.DISMISSED);
+        return wish(order, Decision.DISMISSED, Verb.DISMISS, by);
     }
 
-    private static Optional<Refusal> replay(StoredOrder order, String paymentToken) {
+    private static Optional<Refusal> replay(StoredOrder order, String paymentToken, String by) {
         if (order.awaitsNote()) {
             return Optional.of(Refusal.NOT_NOTED);
         }
         if (!paymentToken.isEmpty() && !order.hasParkedCapture()) {
             return Optional.of(Refusal.CAPTURE_NOT_FAILED);
         }
+        // Readers see nothing of any other replay, such as that of an undo.
+        if (order.status() == Status.STUCK || order.hasParkedCapture()) {
+            Authorship.record(order, Verb.REPLAY, "", by);
+        }
         Replays.replay(order, paymentToken);
         return Optional.empty();
     }
 
     /** Only an open order can be cancelled and only a final one dismissed, so a wish that the order has already is this one. */
-    private static Optional<Refusal> wish(StoredOrder order, Decision decision) {
+    private static Optional<Refusal> wish(StoredOrder order, Decision decision, Verb verb, String by) {
         if (!order.awaitsNote()) {
+            Authorship.record(order, verb, "", by);
             Wishes.make(order, decision);
         }
         return Optional.empty();

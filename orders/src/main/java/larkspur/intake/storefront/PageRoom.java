@@ -1,5 +1,6 @@
 package larkspur.intake.storefront;
 
+import com.google.protobuf.MessageLite;
 import java.util.List;
 import larkspur.events.v1.Refund;
 import larkspur.intake.orders.StoredOrder;
@@ -7,7 +8,6 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PendingChange;
-import larkspur.intake.v1.Shipment;
 import larkspur.spi.Bytes;
 
 /**
@@ -34,21 +34,26 @@ public final class PageRoom {
     /** Whether the next order is on the page. */
     public boolean takes(Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
-        return takes(row.getBasket().size() + sizeOf(row.getShipmentsList()) + sizeOfDetails(row.getRefundsList()));
+        return takes(row.getBasket().size()
+                + sizeOf(row.getShipmentsList())
+                + sizeOfDetails(row.getRefundsList())
+                + sizeOf(row.getActionsList()));
     }
 
     public boolean takes(StoredOrder order) {
         return takes(order.basket().size()
                 + sizeOf(order.state().shipments)
                 + sizeOf(order.state().wishedShipments)
-                + sizeOfDetails(order.state().refunds));
+                + sizeOfDetails(order.state().refunds)
+                + sizeOf(order.state().actions));
     }
 
     public boolean takes(Order order) {
         return takes(order.getBasket().size()
                 + sizeOf(order.getShipmentsList())
                 + sizeOfPending(order)
-                + sizeOfDetails(order.getRefundsList()));
+                + sizeOfDetails(order.getRefundsList())
+                + sizeOf(order.getActionsList()));
     }
 
     private boolean takes(int orderBytes) {
@@ -67,10 +72,10 @@ public final class PageRoom {
                         .toList());
     }
 
-    private static int sizeOf(List<Shipment> shipments) {
+    private static int sizeOf(List<? extends MessageLite> parts) {
         int size = 0;
-        for (int index = 0; index < shipments.size(); index++) {
-            size += shipments.get(index).getSerializedSize();
+        for (int index = 0; index < parts.size(); index++) {
+            size += parts.get(index).getSerializedSize();
         }
         return size;
     }

@@ -18,6 +18,7 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.OrderAction;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
@@ -187,6 +188,7 @@ class OrderLayoutTest {
         assertThat(actual)
                 .usingRecursiveComparison()
                 .withEqualsForType(ByteString::equals, ByteString.class)
+                .withEqualsForType(OrderAction::equals, OrderAction.class)
                 .withEqualsForType(Refund::equals, Refund.class)
                 .withEqualsForType(Shipment::equals, Shipment.class)
                 .withEqualsForType(OrderRow.Letter::equals, OrderRow.Letter.class)
@@ -233,6 +235,9 @@ class OrderLayoutTest {
         }
         if (List.of("shipments", "wishedShipments").contains(field.getName())) {
             return List.of(Shipment.newBuilder().setCarrier("DHL").build());
+        }
+        if (field.getName().equals("actions")) {
+            return List.of(OrderAction.newBuilder().setBy("staff:ada").build());
         }
         if (field.getName().equals("refunds")) {
             return List.of(Refund.newBuilder().setAmount(250).build());

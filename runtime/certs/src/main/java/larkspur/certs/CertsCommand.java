@@ -95,6 +95,10 @@ public final class CertsCommand implements Callable<Integer> {
         if (IPAddress.isValid(text)) {
             return text;
         }
+        // Pods that come later can then share one certificate.
+        if (text.startsWith("*.")) {
+            return "*." + name(text.substring("*.".length()));
+        }
         try {
             URI url = new URI(text.contains("://") ? text : "//" + text);
             if (url.getHost() != null && url.getPath().matches("/*")) {

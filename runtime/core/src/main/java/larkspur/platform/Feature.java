@@ -39,6 +39,10 @@ public enum Feature {
     CLAIMS(6),
     /** A payment may wait for its shopper. */
     CHECKOUT(6),
+    /** An order may have a reference and private metadata. An earlier release would not erase the latter. */
+    REFERENCES(6),
+    /** An order keeps its {@code tracestate} behind its {@code traceparent}, and the settings may name a collector. */
+    TRACES(6),
     /** Adapters must keep the notes of erasures for good, and list them although they have deleted other calls. */
     LASTING_ERASURES(6),
     /** Replicas seal finished orders and their keys into files that they share. */

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -68,6 +69,20 @@ public final class Trust {
         return ((JdkSslContext) context()).context();
     }
 
+    /** For a client that makes its own context. */
+    public X509TrustManager manager() {
+        try {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (X509Certificate authority : authorities()) {
+                store.setCertificateEntry(Integer.toString(store.size()), authority);
+            }
+            return managerOf(store);
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalStateException("a store in memory can't fail", e);
+        }
+    }
+
     /** The JDK's client over HTTP/1.1, for the occasional request off the loop. It is shared, so don't close it. */
     public synchronized HttpClient blockingClient() {
         if (blockingClient == null) {
@@ -115,9 +130,14 @@ public final class Trust {
     }
 
     private static List<X509Certificate> systemAuthorities() throws GeneralSecurityException {
+        return List.of(managerOf(null).getAcceptedIssuers());
+    }
+
+    /** With null it has the JDK's authorities. */
+    private static X509TrustManager managerOf(@Nullable KeyStore store) throws GeneralSecurityException {
         TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        factory.init((KeyStore) null);
-        return List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+        factory.init(store);
+        return (X509TrustManager) factory.getTrustManagers()[0];
     }
 
     /** The file may also hold a key or comments, at which the JDK's reader would stop. */

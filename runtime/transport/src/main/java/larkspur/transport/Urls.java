@@ -25,6 +25,20 @@ public final class Urls {
                 && url.getPort() <= 0xffff;
     }
 
+    /** What to add to the refusal of a URL that looks right, or "". Docker's Compose and Swarm make such names. */
+    public static String hint(URI url) {
+        return url.getHost() == null && String.valueOf(url.getRawAuthority()).contains("_")
+                ? ". A host's name may have no underscore, so give that host an alias with a hyphen, or use its address"
+                : "";
+    }
+
+    /** The JDK's client can't speak TLS to a full name with its final dot, so it gets the same name without. */
+    public static URI forJdk(URI url) {
+        return hasTls(url) && String.valueOf(url.getHost()).endsWith(".")
+                ? URI.create(url.toString().replaceFirst("\\.(?=[:/?]|$)", ""))
+                : url;
+    }
+
     public static boolean hasTls(URI url) {
         return "https".equalsIgnoreCase(url.getScheme());
     }

@@ -10,9 +10,11 @@ export class Chart {
   #plot;
   #lines;
   #points;
+  #resizing;
+  #ended = new AbortController();
 
   /** Each line has the `name` of a reading, a `label` and the `colour` of a CSS variable. The axis goes up to `least` or more. */
-  constructor(lines, least) {
+  constructor(lines, least, spanS = SPAN_S) {
     this.#lines = lines;
     this.element.className = "chart";
     const axis = {
@@ -29,7 +31,7 @@ export class Chart {
         legend: { markers: { width: 0, fill: (_, index) => `var(--${lines[index - 1].colour})` } },
         scales: {
           // It starts a minute wide, so that a console that was just opened has more than a speck to show.
-          x: { range: (_, first, last) => [Math.min(Math.max(first, last - SPAN_S), last - 60), last] },
+          x: { range: (_, first, last) => [Math.min(Math.max(first, last - spanS), last - 60), last] },
           y: { range: (_, __, most) => [0, Math.max(least, (most ?? 0) * 1.15)] },
         },
         axes: [
@@ -62,10 +64,17 @@ export class Chart {
       this.#columns([]),
       this.element,
     );
-    new ResizeObserver(
+    this.#resizing = new ResizeObserver(
       ([box]) => box.contentRect.width && this.#plot.setSize({ width: box.contentRect.width, height: HEIGHT }),
-    ).observe(this.element);
-    matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => this.#plot.redraw());
+    );
+    this.#resizing.observe(this.element);
+    matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => this.#plot.redraw(), this.#ended);
+  }
+
+  destroy() {
+    this.#ended.abort();
+    this.#resizing.disconnect();
+    this.#plot.destroy();
   }
 
   /** Returns the element, for a template to place. */

@@ -5,7 +5,7 @@ import { html } from "../lit-html.js";
 import { confirm, VERBS } from "./confirm.js";
 import { expectJob, jobSection, readJobs } from "./jobs.js";
 import { describeFilter, empty, notice, orderLink, section, table } from "./parts.js";
-import { api, changed } from "./session.js";
+import { api, changed, may } from "./session.js";
 
 const PAGE = 20;
 const LARGEST_PAGE = 100;
@@ -115,7 +115,7 @@ function causeTable(replaying) {
   }
   const actions = ({ service, reason, count }) => html`<div class="row">
     <button @click=${() => open({ service, reason, count })}>Preview</button>
-    ${["replay", reason === REFUSED ? "dismiss" : "cancel"].map((verb) => html`<button @click=${() => propose(verb, { service, reason })}>${VERBS[verb].word}…</button>`)}
+    ${["replay", reason === REFUSED ? "dismiss" : "cancel"].filter(() => may("operate")).map((verb) => html`<button @click=${() => propose(verb, { service, reason })}>${VERBS[verb].word}…</button>`)}
   </div>`;
   return html`${table(causes.causes, describeFilter, {
     Cause: (cause) => html`<strong>${label(cause.reason)}</strong>
@@ -124,7 +124,7 @@ function causeTable(replaying) {
     "Dead letters": (cause) => number(cause.count),
     Actions: actions,
   })}
-  ${causes.causes.length > 1 ? html`<p><button @click=${() => propose("replay", {})}>Replay all…</button></p>` : ""}`;
+  ${causes.causes.length > 1 && may("operate") ? html`<p><button @click=${() => propose("replay", {})}>Replay all…</button></p>` : ""}`;
 }
 
 function preview({ filter, letters, cursor }) {

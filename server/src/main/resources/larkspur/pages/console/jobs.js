@@ -4,7 +4,7 @@ import { url } from "../http.js";
 import { html } from "../lit-html.js";
 import { VERBS } from "./confirm.js";
 import { badge, describeFilter, empty, notice, section, table } from "./parts.js";
-import { acted, api, changed } from "./session.js";
+import { acted, api, changed, may } from "./session.js";
 
 const SHOWN = 10;
 const LIST_EVERY_MS = 20_000;
@@ -118,7 +118,7 @@ function jobTable() {
     Started: (job) => moment(job.started_at),
     Progress: progress,
     State: (job) => html`<div class="row">
-      ${state(job)}${job.state === "running" ? html`<button @click=${() => stop(job)}>Stop</button>` : ""}
+      ${state(job)}${job.state === "running" && may("operate") ? html`<button @click=${() => stop(job)}>Stop</button>` : ""}
     </div>`,
   });
 }

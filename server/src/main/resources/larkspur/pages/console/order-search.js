@@ -1,15 +1,16 @@
 // A customer's orders, and any one order's timeline.
-import { label, moment, money, number, parseMoney } from "../format.js";
+import { label, moment, money, parseMoney } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
-import { message, receipt, steps, timeline } from "../order-card.js";
+import { message, receipt, steps } from "../order-card.js";
 import { awaits, isFinal, refundSum, standing } from "../wording.js";
 import { confirm, isInDoubt, VERBS } from "./confirm.js";
 import { isRefusal, letterNotices, naming, readLetters, requireNoNewLetter } from "./order-letters.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
 import { refundKey } from "./refund-key.js";
 import { outcomeOf } from "./refund-outcome.js";
-import { acted, api, changed } from "./session.js";
+import { acted, api, changed, may } from "./session.js";
+import { fullTimeline } from "./timeline.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
 
@@ -34,13 +35,18 @@ function search(event) {
 }
 
 function status(order) {
-  const remark = awaits(order, "cancellation") ? ", being cancelled" : order.charge === "failed" ? ", not paid" : "";
+  const refunded = order.amount_refunded > 0 ? `, ${order.amount_refunded < order.total ? "partly " : ""}refunded` : "";
+  const remark = awaits(order, "cancellation")
+    ? ", being cancelled"
+    : order.charge === "failed"
+      ? ", not paid"
+      : refunded;
   return badge(standing(order).tone, label(order.status) + remark);
 }
 
 function list(customer, page) {
   if (page.orders.length === 0 && !page.next_cursor) {
-    return html`<div class="card">${empty(`${customer} has no orders.`, "Capital and small letters differ in a customer's id.")}</div>`;
+    return html`<div class="card">${empty(`${customer} has no orders.`, "Capital and small letters differ in a customer's id. This page can't search by an order number or a payment reference.")}</div>`;
   }
   const rows = table(page.orders, (order) => order.id, {
     Order: (order) => orderLink(customer, order.id),
@@ -53,7 +59,7 @@ function list(customer, page) {
     `Orders of ${customer}, newest first`,
     html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}
     <div role="status">${erased === customer ? notice("good", "This customer was erased.", "The orders placed until then no longer show an address or metadata.") : ""}</div>
-    <p><button @click=${() => proposeErasure(customer)}>Erase customer…</button></p>`,
+    ${may("operate") ? html`<p><button @click=${() => proposeErasure(customer)}>Erase customer…</button></p>` : ""}`,
   );
 }
 
@@ -82,7 +88,7 @@ function proposeRefund(order) {
     // Without an amount the API refunds all that is left by then, which may be more than the dialog shows.
     const amount = typed === "" ? refundable(order) : parseMoney(typed, order.currency);
     if (amount === null || amount === 0) {
-      throw new Failure(400, `Give an amount of ${order.currency} above zero, with a point before any decimals.`);
+      throw new Failure(400, `Give an amount of ${order.currency} above zero, such as ${money(1250, order.currency)}.`);
     }
     let remark;
     const onRepeat = () => {
@@ -91,6 +97,9 @@ function proposeRefund(order) {
     const options = { method: "POST", key, body: { amount }, onRepeat };
     const accepted = await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
       mayBeOwn ||= isInDoubt(failure);
+      if (failure.message.startsWith("No provider has taken a note")) {
+        failure.message = "The refund is recorded, and will be paid when the payment provider is back.";
+      }
       throw failure.code === "key_reused"
         ? new Failure(
             422,
@@ -150,7 +159,11 @@ function propose(verb, order) {
 
 /** The shopper's page leaves this out, since it is the shop's own. */
 function metadata(order) {
-  const owners = [["Order", order], ...order.lines.map((line, index) => [`Line ${index + 1}`, line])];
+  const owners = [
+    ["Order", order],
+    ["Order, private", { metadata: order.private_metadata }],
+    ...order.lines.map((line, index) => [`Line ${index + 1}`, line]),
+  ];
   const entries = owners.flatMap(([name, owner]) =>
     Object.entries(owner.metadata ?? {}).map(([key, value]) => ({ name, key, value })),
   );
@@ -163,7 +176,6 @@ function metadata(order) {
 }
 
 function detail(order) {
-  const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
   const facts = {
     Customer: html`<bdi>${order.customer}</bdi>`,
     Status: status(order),
@@ -171,8 +183,10 @@ function detail(order) {
     Reason: order.reason && label(order.reason),
     Attempt: order.attempt ?? "Unknown",
     Replays: order.replays ?? `At least ${order.recorded_replays}`,
-    Hold: order.hold,
+    Hold: order.hold === "held" && order.charge === "charged" ? "captured" : order.hold,
     Charge: order.charge,
+    Refunded: order.amount_refunded > 0 ? money(order.amount_refunded, order.currency) : null,
+    Reference: order.reference && html`<bdi>${order.reference}</bdi>`,
     Goods: order.awaits_dispatch && "Kept at the warehouse until their dispatch",
     "Payment reference": order.payment_reference,
     "Decline code": order.decline_code,
@@ -187,7 +201,9 @@ function detail(order) {
       refused || ((order.status !== "confirmed" || order.awaits_dispatch) && found.letters.some(isRefusal) && !decided),
     refund: refundable(order) > 0,
   };
-  const verbs = Object.keys(allowed).filter((verb) => allowed[verb]);
+  const verbs = Object.keys(allowed).filter(
+    (verb) => allowed[verb] && may(["refund", "cancel"].includes(verb) ? verb : "operate"),
+  );
   const actions = verbs.map((verb) => html`<button @click=${() => propose(verb, order)}>${VERBS[verb].word}…</button>`);
   return html`<div class="halves">
     ${section(
@@ -200,13 +216,7 @@ function detail(order) {
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}
-    ${section(
-      "Timeline",
-      timeline(
-        order,
-        (entry) => html`${label(entry.outcome)} <span class="quiet small">${entry.step}, ${since(entry)}</span>`,
-      ),
-    )}
+    ${section("Timeline", fullTimeline(order))}
     ${section("What the shopper sees", html`${steps(order)}${message(order, found.readAt)}`)}
     ${section("Contents", receipt(order), html`<a href=${url`#/orders/${order.customer}`}>This customer's orders</a>`)}
     ${metadata(order)}

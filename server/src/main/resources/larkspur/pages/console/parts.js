@@ -26,6 +26,19 @@ export function describeFilter({ service, reason }) {
   return `${reason ? label(reason) : "Every cause"}${service ? ` (${service} service)` : ""}`;
 }
 
+/**
+ * A name that a key's holder has only claimed must not look like one that signed in.
+ * @param {?string} by as the API spells it
+ */
+export function author(by) {
+  const [, way, name] = /^([^:]*):?(.*)$/s.exec(by ?? "");
+  const key = way === "cluster-secret" ? "the cluster's secret" : `the ${way}'s key`;
+  if (!by || !name) {
+    return by ? key : "–";
+  }
+  return way === "staff" ? html`<bdi>${name}</bdi>` : html`${key}, for <bdi>${name}</bdi>`;
+}
+
 export function orderLink(customer, id) {
   return html`<a href=${url`#/orders/${customer}/${id}`}><code>${id}</code></a>`;
 }

@@ -1,16 +1,44 @@
-// The operator's key, and the requests that carry it.
+// Who is signed in, and the requests that carry their key or token.
 import { request, tabSecret } from "../http.js";
 
 const key = tabSecret("larkspur.operator");
 
+/** @type {?{by: string, scopes: string[]}} */
+let caller = null;
+
 export function isSignedIn() {
-  return key.get() !== "";
+  return key.get() !== "" || caller !== null;
 }
 
-/** Throws a Failure unless it is an operator's key. */
+/** Whether a proxy adds the token, so that there is nothing to sign out of here. */
+export function isBehindProxy() {
+  return key.get() === "" && caller !== null;
+}
+
+export function signedInAs() {
+  return caller?.by;
+}
+
+/** The nodes decide. This only spares people the buttons that would be refused. */
+export function may(scope) {
+  return caller === null || caller.scopes.includes(scope) || caller.scopes.includes("operate");
+}
+
+/** Finds out who the key or the proxy's token stands for. It fails quietly, since every other request says why. */
+export async function identify() {
+  const bearer = key.get();
+  const answer = await request("/v1/me", { bearer }).catch(() => null);
+  if (bearer === key.get()) {
+    caller = answer;
+    changed();
+  }
+}
+
+/** Throws a Failure unless it is an operator's key, or a token that may read. */
 export async function signIn(typed) {
   await request("/v1/nodes", { bearer: typed });
   key.set(typed);
+  identify();
 }
 
 /** Reloading also forgets all that was read with the key. */

@@ -147,6 +147,7 @@ final class Calls {
     private void addCluster() {
         add("readCluster", api -> api.readCluster(null));
         add("readCaller", DefaultApi::readCaller);
+        add("readLatency", DefaultApi::readLatency);
         add("readHealth", DefaultApi::readHealth);
         add("listUnpaidRefunds", api -> api.listUnpaidRefunds("pending", 100, null));
         add("listNodes", DefaultApi::listNodes);

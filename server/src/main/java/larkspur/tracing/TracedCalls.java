@@ -1,0 +1,80 @@
+package larkspur.tracing;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import larkspur.spi.TraceContext;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Gives each attempt of a sampled order's calls a span, and makes that the parent of whatever the adapter records. */
+public record TracedCalls(Tracing tracing, String provider, HttpClient next) implements HttpClient {
+    private static final String TRACEPARENT = "traceparent";
+
+    @Override
+    public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        String parent = tracing.isOn() ? request.headers().get(TRACEPARENT) : null;
+        RunningSpan span = parent == null || !TraceContext.isSampled(parent)
+                ? null
+                : tracing.begin(nameOf(request), false, parent);
+        if (span == null) {
+            next.send(request, timeout, callback);
+            return;
+        }
+        span.with("http.request.method", request.method())
+                .with("larkspur.provider", provider)
+                .with("larkspur.order.id", wordIn(request.body(), "order"));
+        Headers headers = withParent(request.headers(), span.context());
+        next.send(
+                new HttpRequest(request.method(), request.path(), request.query(), headers, request.body()),
+                timeout,
+                result -> {
+                    switch (result) {
+                        case HttpResponse answer ->
+                            span.with("larkspur.result", answer.status() == 200 ? wordIn(answer.body(), "result") : "")
+                                    .end(answer.status(), answer.status() >= 400);
+                        case NotSent _ -> span.fail("not_sent");
+                        case InDoubt _ -> span.fail("no_answer");
+                    }
+                    callback.accept(result);
+                });
+    }
+
+    @Override
+    public int concurrency() {
+        return next.concurrency();
+    }
+
+    /** The saga's step, and its operation. */
+    private String nameOf(HttpRequest request) {
+        String operation = request.path().substring(request.path().lastIndexOf('/') + 1);
+        String step = switch (operation) {
+            case "check", "reserve", "release" -> "stock";
+            case "book", "unbook", "dispatch" -> "shipping";
+            default -> provider;
+        };
+        return step + " " + operation;
+    }
+
+    private static Headers withParent(Headers headers, String parent) {
+        Headers changed = Headers.NONE;
+        for (int index = 0; index < headers.size(); index++) {
+            changed = changed.with(
+                    headers.name(index), headers.name(index).equals(TRACEPARENT) ? parent : headers.value(index));
+        }
+        return changed;
+    }
+
+    /** An id or a verdict of the protocol. Whatever else an adapter may put there is left out. */
+    private static String wordIn(byte[] json, String field) {
+        try {
+            String text = JsonMapper.shared().readTree(json).path(field).asString("");
+            return text.matches("ord_\\w{1,40}|[a-z_]{1,24}") ? text : "";
+        } catch (JacksonException _) {
+            return "";
+        }
+    }
+}

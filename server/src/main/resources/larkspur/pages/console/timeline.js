@@ -1,0 +1,40 @@
+// Everything that has happened to an order, with its time and who asked for it.
+import { label, money, number } from "../format.js";
+import { html } from "../lit-html.js";
+import { timeline } from "../order-card.js";
+import { author } from "./parts.js";
+
+/** @type {Record<string, string>} */
+const ASKED = { replay: "Replay asked for", cancel: "Cancellation asked for", dismiss: "Dismissal asked for" };
+
+/** @type {Record<string, string>} */
+const REFUND_STATES = { pending: "not paid yet", refunded: "paid", failed: "failed" };
+
+function describeAction(order, { verb, subject }) {
+  const refund = order.refunds.find((each) => each.id === subject);
+  if (verb === "refund" && refund) {
+    return `Refund of ${money(refund.amount, order.currency)} asked for (${REFUND_STATES[refund.status] ?? refund.status})`;
+  }
+  return ASKED[verb] ?? html`${verb === "ship" ? "Shipment added" : label(verb)} <bdi>${subject}</bdi>`;
+}
+
+export function fullTimeline(order) {
+  const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
+  const asked = (order.actions ?? []).map((action) => ({
+    at: action.at,
+    words: html`${describeAction(order, action)} <span class="quiet small">by ${author(action.by)}</span>`,
+  }));
+  const outcomes = order.history.map((entry) => ({
+    at: entry.at,
+    words: html`${label(entry.outcome)} <span class="quiet small">${entry.step}, ${since(entry)}</span>`,
+  }));
+  const settled = order.refunds
+    .filter((refund) => refund.settled_at)
+    .map((refund) => ({
+      at: refund.settled_at,
+      words: `Refund of ${money(refund.amount, order.currency)} ${REFUND_STATES[refund.status] ?? refund.status}`,
+    }));
+  // A request comes before its outcome of the same millisecond.
+  const history = [...asked, ...outcomes, ...settled].sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
+  return timeline({ ...order, history }, (entry) => entry.words);
+}
