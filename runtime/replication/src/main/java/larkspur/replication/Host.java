@@ -27,6 +27,8 @@ final class Host {
     final DiskPressure pressure;
     final GroupCommit commit;
     final Contacts contacts;
+    final CopyPace copyPace;
+    final SpareKeeper spares = new SpareKeeper(this);
     /** Writes, exports and closes databases. Being one thread, it keeps those apart. */
     final Worker rowsWorker;
     /** Reads and writes snapshots' files. */
@@ -63,6 +65,7 @@ final class Host {
         this.balancer = new LeaderBalancer(machine, loads);
         this.leadershipPacer = new LeadershipPacer(pulse, machine.loop().load(), balancer);
         this.limits = limits;
+        this.copyPace = new CopyPace(machine.loop().load(), limits.snapshotBytesPerSecond());
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);
         this.commit = new GroupCommit(machine, log, pulse);

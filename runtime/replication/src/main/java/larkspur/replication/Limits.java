@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param recentRowsBytes the heap that all stores' recent rows may take before they are checkpointed
  * @param checkpointAge how long an applied entry may wait for a checkpoint
  * @param chunkBytes the size of a snapshot's chunks. From 512 KiB on, the collector gives each copy a region of its own
- * @param snapshotBytesPerSecond how fast the node sends snapshots, to all peers together
+ * @param snapshotBytesPerSecond how fast the node sends snapshots, to all peers together, while it is idle. See {@link CopyPace}
  * @param logIsApart whether the log is known to take none of the rows' room
  */
 public record Limits(
@@ -21,7 +21,7 @@ public record Limits(
         long snapshotBytesPerSecond,
         boolean logIsApart) {
     public static final Limits PRODUCTION =
-            new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(60), 480 << 10, 48 << 20);
+            new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(60), 480 << 10, 256 << 20);
 
     public Limits {
         if (keptSegments < 3) {

@@ -124,12 +124,12 @@ final class Purger {
                         () -> areMerged(asked)
                                 && shareSince(purgeBeganMillis) >= GRACE_SHARE
                                 && !host.log.isStretched(),
-                        () -> host.log.deleteRetiredSegments(() -> {
+                        () -> host.spares.deleteAll(() -> host.log.deleteRetiredSegments(() -> {
                             LOG.info(
                                     "Purged the log and the rows of all that was erased before {}",
                                     Instant.ofEpochMilli(purgeBeganMillis));
                             restAfter(purgeBeganMillis);
-                        })));
+}))));
     }
 
     private boolean areCheckpointed() {

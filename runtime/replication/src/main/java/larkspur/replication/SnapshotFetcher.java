@@ -344,6 +344,7 @@ final class SnapshotFetcher {
         }
 
         private void waitForRoom(String reason) {
+            host.spares.deleteAll(() -> {});
             LOG.warn("The snapshot of {} is put off, and will be tried again: {}", replica.name(), reason);
             fetched.clear();
             host.snapshotWorker.run(() -> disk.delete(folder), () -> putAside(REST_FOR_ROOM_PULSES));
@@ -381,6 +382,7 @@ final class SnapshotFetcher {
                             .setRound(round)
                             .setExport(manifest.getExport())
                             .setFile(file)
+.setBytesPerSecond(host.copyPace.bytesPerSecond())
                             .setOffset(offset)));
         }
 
@@ -400,6 +402,7 @@ final class SnapshotFetcher {
             }
             heardAt = host.pulse.now();
             fetchedBytes += data.length;
+            host.spares.noteUse();
             Manifest.File file = manifest.getFiles(request.getFile());
             useDisk(
                     () -> {

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves snapshots from exported files, which later checkpoints leave alone, at a rate that the node's peers share. */
 final class SnapshotSender {
     private static final int LEASE_PULSES = 2 * SnapshotFetcher.PATIENCE_PULSES;
-    /** Of the full rate. */
-    private static final double LEAST_PACE = 0.25;
+    /** A chunk carries at least this much of the pace, since its reader waits for a round trip and a sync after each. */
+    private static final double USUAL_CHUNK_SECONDS = 0.015;
+
     /** In usual chunks. */
     private static final int LARGEST_CHUNK = 8;
 
@@ -45,6 +46,7 @@ final class SnapshotSender {
         long usedAt;
         long askedAtNanos;
         long chunkBytes;
+        long nextChunkNanos;
         /** A worker is using the folder, so it must stay, and further requests can wait. */
         boolean busy = true;
 
@@ -57,6 +59,7 @@ final class SnapshotSender {
         Export(Round round, long id, long nowNanos) {
             this.id = id;
             this.askedAtNanos = nowNanos;
+ this.nextChunkNanos = nowNanos;
             this.round = round;
         }
     }
@@ -212,7 +215,9 @@ final class SnapshotSender {
         String path = reader.folder() + "/" + file.getName();
         long ceiling = ceilings.computeIfAbsent(reader.folder(), _ -> new ChunkCeiling())
                 .at(path, request.getOffset());
-        export.chunkBytes = Math.min(nextChunkBytes(export), ceiling);
+        long ownPace = host.copyPace.bytesPerSecond();
+        long pace = request.getBytesPerSecond() > 0 ? Math.min(ownPace, request.getBytesPerSecond()) : ownPace;
+        export.chunkBytes = Math.min(nextChunkBytes(export, pace), ceiling);
         int length = (int) Math.min(export.chunkBytes, file.getSize() - request.getOffset());
         long lineage = export.manifest.getLineage();
         Supplier<Runnable> readAndSend = () -> {
@@ -228,27 +233,30 @@ final class SnapshotSender {
         };
         host.machine
                 .loop()
-                .schedule(takeTurn(length), () -> readFiles(host.snapshotWorker, reader, lineage, readAndSend));
+                .schedule(takeTurn(export, length, ownPace, pace), () -> readFiles(host.snapshotWorker, reader, lineage, readAndSend));
     }
 
     /**
      * A reader has one chunk on its way. Between slow nodes that is made larger, so that a repair keeps a least pace, but no
      * larger than the link has shown that it carries in good time.
      */
-    private long nextChunkBytes(Export export) {
+    private long nextChunkBytes(Export export, long bytesPerSecond) {
         long now = host.machine.loop().nanoTime();
         double seconds = (now - export.askedAtNanos) / 1e9;
         export.askedAtNanos = now;
         long usual = host.limits.chunkBytes();
-        double paced = seconds * host.limits.snapshotBytesPerSecond() * LEAST_PACE;
+        double paced = Math.max(seconds * host.copyPace.leastBytesPerSecond(), USUAL_CHUNK_SECONDS * bytesPerSecond);
         double carried = export.chunkBytes * LONGEST_CHUNK_SECONDS / seconds;
         return Math.clamp((long) Math.min(paced, carried), usual, LARGEST_CHUNK * usual);
     }
 
-    private Duration takeTurn(int bytes) {
+    /** All readers share this node's pace, and each may have a lower one of its own. */
+    private Duration takeTurn(Export export, int bytes, long ownPace, long readersPace) {
         long now = host.machine.loop().nanoTime();
-        long waitNanos = Math.max(0, nextChunkNanos - now);
-        nextChunkNanos = now + waitNanos + bytes * 1_000_000_000L / host.limits.snapshotBytesPerSecond();
+        long sharedWaitNanos = Math.max(0, nextChunkNanos - now);
+        long waitNanos = Math.max(sharedWaitNanos, export.nextChunkNanos - now);
+        nextChunkNanos = now + sharedWaitNanos + bytes * 1_000_000_000L / ownPace;
+        export.nextChunkNanos = now + waitNanos + bytes * 1_000_000_000L / readersPace;
         return Duration.ofNanos(waitNanos);
     }
 

@@ -161,6 +161,13 @@ public final class StoreFolder {
         }
     }
 
+    /** Adds the rows' sealed files to the {@link SpareFiles}, unless they are known to be damaged. */
+    public void keepSealedFiles() {
+        if (!isMarkedDamaged()) {
+            SpareFiles.takeFrom(disk, path(ROWS));
+        }
+    }
+
     /** Deletes the replica, whose rows must be closed. They are moved first, so that a crash leaves all of them or none. */
     public void delete() {
         disk.delete(path(INCOMING));
@@ -228,17 +235,23 @@ public final class StoreFolder {
     }
 
     /**
-     * Links into the incoming snapshot those of these sealed files that the rows have too. If the rows are known to be damaged, it reads each one through.
+     * Links into the incoming snapshot those of these sealed files that the rows or the {@link SpareFiles} have too. If the rows are known to be damaged, it reads each one through.
      *
      * @param wanted the sizes by name
      * @return the names that need not be fetched
      */
     public Set<String> reuse(Map<String, Long> wanted) {
-        List<String> names =
-                disk.list(path(ROWS)).stream().filter(wanted::containsKey).toList();
-        disk.linkAll(path(ROWS), incoming(), names);
-        boolean suspect = isMarkedDamaged();
         Set<String> sound = new HashSet<>();
+        reuse(path(ROWS), isMarkedDamaged(), wanted, sound);
+        reuse(SpareFiles.FOLDER, false, wanted, sound);
+        return sound;
+    }
+
+    private void reuse(String folder, boolean suspect, Map<String, Long> wanted, Set<String> sound) {
+        List<String> names = disk.list(folder).stream()
+                .filter(name -> wanted.containsKey(name) && !sound.contains(name))
+                .toList();
+        disk.linkAll(folder, incoming(), names);
         for (String name : names) {
             if (Long.valueOf(sizeOf(incoming() + "/" + name)).equals(wanted.get(name)) && (!suspect || isSound(name))) {
                 sound.add(name);
@@ -246,7 +259,6 @@ public final class StoreFolder {
                 disk.delete(incoming() + "/" + name);
             }
         }
-        return sound;
     }
 
     private boolean isSound(String incomingName) {

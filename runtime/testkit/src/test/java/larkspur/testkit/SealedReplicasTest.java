@@ -2,6 +2,8 @@ package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.time.Duration;
@@ -99,6 +101,76 @@ class SealedReplicasTest {
         simulation.runFor(Duration.ofSeconds(40));
 
         NODES.forEach(node -> SealedName.verify(cluster.disk(node), ROWS, name));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRebuildGivesWayWhileItsSenderOrItsReaderIsBusy(int busyNode) {
+        NODES.forEach(cluster::start);
+        writeFor(60);
+
+        Duration idle = rebuild(() -> {});
+        Duration busy = rebuild(() -> cluster.process(busyNode).setSaturated(true));
+
+        assertThat(busy).isGreaterThan(idle.multipliedBy(3));
+    }
+
+    private Duration rebuild(Runnable afterStart) {
+        cluster.kill(2);
+        cluster.disk(2).wipe();
+        cluster.start(2);
+        afterStart.run();
+        return simulation.runUntil(() -> sealedOn(2).equals(sealedOn(0)), Office.PATIENCE);
+    }
+
+    @Test
+    void aReplicaThatWasGivenAwayInItsAbsenceIsBuiltAgainFromItsOwnSealedFiles() {
+        dismissInItsAbsence();
+
+        long sentBytes = bytesReadWhile(2, () -> place(NODES, NODES, 2));
+
+        assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
+    }
+
+    @Test
+    void suchFilesGoAfterTenMinutes() {
+        dismissInItsAbsence();
+
+        simulation.runFor(Duration.ofMinutes(11));
+
+        assertThat(cluster.disk(2).list("stores/spare")).isEmpty();
+    }
+
+    @Test
+    void suchFilesGoWithAPurge() {
+        dismissInItsAbsence();
+
+        var _ = cluster.stores(2)
+                .purgeWithin(() -> Duration.ofMinutes(1), () -> Instant.EPOCH.plusNanos(simulation.nowNanos()));
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.disk(2).list("stores/spare")).isEmpty();
+    }
+
+    private void dismissInItsAbsence() {
+        NODES.forEach(cluster::start);
+        writeFor(40);
+        cluster.kill(2);
+        place(List.of(0, 1), List.of(0, 1), 1);
+        simulation.runFor(Duration.ofSeconds(10));
+        cluster.start(2);
+        place(List.of(2), List.of(0, 1), 1);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.disk(2).list("stores")).contains("spare").doesNotContain("test-0");
+    }
+
+    private void place(List<Integer> nodes, List<Integer> target, int plan) {
+        Assignment assignment =
+                new Assignment(target, plan, cluster.stores(0).status().getFirst().members());
+        for (int each : nodes) {
+            Loop loop = cluster.process(each).loop();
+            cluster.stores(each).place(new GroupId("test", 0), assignment, store -> new Writer(store, loop));
+        }
     }
 
     static IntStream seeds() {
