@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls snapshots, for one of the node's replicas at a time and one chunk at a time. A large one takes longer than its source
+ * Pulls snapshots, for one of the node's replicas at a time, with one chunk on its way and one being written. A large one takes longer than its source
  * keeps its log, so it comes in rounds. Each fetches only the files that are new, until a round is short enough that the log
  * still goes on from it. One whose source falls silent is put aside, and goes on from where it was if that source comes back.
  *
@@ -155,6 +156,9 @@ final class SnapshotFetcher {
         /** How much of each file is on the disk. A file is in here once it exists. */
         private final Map<Manifest.File, Long> fetched = new HashMap<>();
 
+        /** A chunk is written while the next is fetched. If that has failed, the next use of the disk finds it here. */
+        private final AtomicReference<@Nullable StorageFailure> failedWrite;
+
         private Round round =
                 Round.newBuilder().setTransfer(host.machine.random().nextLong()).build();
         private Manifest manifest = Manifest.getDefaultInstance();
@@ -170,6 +174,9 @@ final class SnapshotFetcher {
         Transfer(Replica replica, int source, Offer offer, @Nullable Transfer earlier) {
             if (earlier != null && earlier.replica.equals(replica)) {
                 fetched.putAll(earlier.fetched);
+                failedWrite = earlier.failedWrite;
+            } else {
+                failedWrite = new AtomicReference<>();
             }
             this.offer = offer;
             this.replica = replica;
@@ -281,6 +288,10 @@ final class SnapshotFetcher {
             host.snapshotWorker.<Runnable>call(
                     () -> {
                         try {
+                            StorageFailure unwritten = failedWrite.getAndSet(null);
+                            if (unwritten != null) {
+                                throw unwritten;
+                            }
                             Set<String> names = work.get();
                             List<Manifest.File> found = files.stream()
                                     .filter(file -> names.contains(file.getName()))
@@ -363,6 +374,10 @@ final class SnapshotFetcher {
                     return;
                 }
             }
+            useDisk(Set::of, this::endRound);
+        }
+
+        private void endRound() {
             if (host.pulse.now() - roundStartedAt > SHORT_ROUND_PULSES && --roundsLeft > 0) {
                 nextRound();
             } else if (replica.needs(Positions.read(manifest.getPosition()))) {
@@ -404,12 +419,8 @@ final class SnapshotFetcher {
             fetchedBytes += data.length;
             host.spares.noteUse();
             Manifest.File file = manifest.getFiles(request.getFile());
-            useDisk(
-                    () -> {
-                        write(file, request.getOffset(), data);
-                        return Set.of();
-                    },
-                    () -> {
+            useDisk(Set::of, () -> {
+ host.snapshotWorker.run(() -> write(file, request.getOffset(), data), () -> {});
                         fetched.put(file, request.getOffset() + data.length);
                         fetchFile(request.getFile());
                     });
@@ -420,6 +431,8 @@ final class SnapshotFetcher {
             try (Disk.File out = disk.open(folder + "/" + file.getName())) {
                 out.write(offset, ByteBuffer.wrap(data));
                 out.sync();
+            } catch (StorageFailure failure) {
+                failedWrite.set(failure);
             }
         }
 
