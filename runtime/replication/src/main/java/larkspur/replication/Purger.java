@@ -129,7 +129,7 @@ final class Purger {
                                     "Purged the log and the rows of all that was erased before {}",
                                     Instant.ofEpochMilli(purgeBeganMillis));
                             restAfter(purgeBeganMillis);
-}))));
+                        }))));
     }
 
     private boolean areCheckpointed() {

@@ -1,12 +1,12 @@
 package larkspur.replication;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import larkspur.platform.Disk;
@@ -397,7 +397,7 @@ final class SnapshotFetcher {
                             .setRound(round)
                             .setExport(manifest.getExport())
                             .setFile(file)
-.setBytesPerSecond(host.copyPace.bytesPerSecond())
+                            .setBytesPerSecond(host.copyPace.bytesPerSecond())
                             .setOffset(offset)));
         }
 
@@ -420,10 +420,10 @@ final class SnapshotFetcher {
             host.spares.noteUse();
             Manifest.File file = manifest.getFiles(request.getFile());
             useDisk(Set::of, () -> {
- host.snapshotWorker.run(() -> write(file, request.getOffset(), data), () -> {});
-                        fetched.put(file, request.getOffset() + data.length);
-                        fetchFile(request.getFile());
-                    });
+                host.snapshotWorker.run(() -> write(file, request.getOffset(), data), () -> {});
+                fetched.put(file, request.getOffset() + data.length);
+                fetchFile(request.getFile());
+            });
         }
 
         /** Syncs each chunk, so that the log's own sync never queues behind a whole file. */

@@ -59,7 +59,7 @@ final class SnapshotSender {
         Export(Round round, long id, long nowNanos) {
             this.id = id;
             this.askedAtNanos = nowNanos;
- this.nextChunkNanos = nowNanos;
+            this.nextChunkNanos = nowNanos;
             this.round = round;
         }
     }
@@ -233,7 +233,9 @@ final class SnapshotSender {
         };
         host.machine
                 .loop()
-                .schedule(takeTurn(export, length, ownPace, pace), () -> readFiles(host.snapshotWorker, reader, lineage, readAndSend));
+                .schedule(
+                        takeTurn(export, length, ownPace, pace),
+                        () -> readFiles(host.snapshotWorker, reader, lineage, readAndSend));
     }
 
     /**

@@ -26,7 +26,10 @@ final class SpareKeeper {
     }
 
     void onPulse() {
-        if (mayHaveAny && host.pulse.isSecond() && (host.pulse.now() - usedAt > KEPT_PULSES || host.machine.engine().isShortWith(0, 0))) {
+        if (mayHaveAny
+                && host.pulse.isSecond()
+                && (host.pulse.now() - usedAt > KEPT_PULSES
+                        || host.machine.engine().isShortWith(0, 0))) {
             deleteAll(() -> {});
         }
     }

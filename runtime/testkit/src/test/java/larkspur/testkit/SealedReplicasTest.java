@@ -2,11 +2,10 @@ package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,6 +27,7 @@ import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sealed files in a group of three. */
 class SealedReplicasTest {
@@ -103,6 +103,27 @@ class SealedReplicasTest {
         NODES.forEach(node -> SealedName.verify(cluster.disk(node), ROWS, name));
     }
 
+    @Test
+    void aChunkThatCouldNotBeWrittenIsFetchedAgain() {
+        NODES.forEach(cluster::start);
+        writeFor(10);
+        for (int change = 1; change <= 6; change++) {
+            cluster.kill(2);
+            cluster.disk(2).wipe();
+            cluster.start(2);
+            simulation.runUntil(
+                    () -> cluster.disk(2).list("stores/test-0/incoming").stream()
+                            .anyMatch(SealedName::is),
+                    Office.PATIENCE);
+
+            cluster.disk(2).failAtChange(change);
+            simulation.runUntil(
+                    () -> !cluster.process(2).isAlive() || sealedOn(2).equals(sealedOn(0)), Office.PATIENCE);
+
+            sealedOn(2).forEach(name -> SealedName.verify(cluster.disk(2), ROWS, name));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void aRebuildGivesWayWhileItsSenderOrItsReaderIsBusy(int busyNode) {
@@ -165,8 +186,8 @@ class SealedReplicasTest {
     }
 
     private void place(List<Integer> nodes, List<Integer> target, int plan) {
-        Assignment assignment =
-                new Assignment(target, plan, cluster.stores(0).status().getFirst().members());
+        Assignment assignment = new Assignment(
+                target, plan, cluster.stores(0).status().getFirst().members());
         for (int each : nodes) {
             Loop loop = cluster.process(each).loop();
             cluster.stores(each).place(new GroupId("test", 0), assignment, store -> new Writer(store, loop));
