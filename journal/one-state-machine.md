@@ -22,7 +22,7 @@ Since the machine is pure, `LifecycleTest` walks every state that the facts can 
 |---|---|
 | A sealed type for each status, as the review proposed | No. [The parts of the state don't follow the status](order-state.md), and each move would make an object that lives as long as a call |
 | Feed the whole ledger to the machine, verdict by verdict | No. The two providers' verdicts have no common order, a note must beat an earlier booking, and a capture must beat a note. So `Ruling` still picks one ending by priority |
-| Dead letters inside the machine | No. Filing one needs an error text and a number from a table. They became changes of their own, which leave the version alone |
+| Dead letters inside the machine | No. Filing one needs an error text and a number from a table. They became changes of their own |
 | `owed` names each step's next call | Only the three requests that follow an ending. A step's plan also needs the keys of its calls, which only the ledger has |
 
 ## Old against new
@@ -37,6 +37,8 @@ Both ran seeds 0 to 149, with a temporary trace of every state that intake logge
 | 116 | The simulator drew another tracking number | Not traced. All else in that trace is equal |
 
 Versions may rise by more than before, since some changes are now two facts.
+
+The comparison missed two differences, which older tests then caught, and both were put back. An upgrade left `hold_released` out of a stuck order's history, and a dead letter no longer raised an unsettled order's version.
 
 ## What it did not gain
 

@@ -148,7 +148,7 @@ public final class DeadLetters {
     }
 
     private static void keep(StoredOrder order, Stream<Letter> letters) {
-        order.changeUnseen(state -> state.trouble = state.trouble.withLetters(letters.toList()));
+        order.change(state -> state.trouble = state.trouble.withLetters(letters.toList()));
     }
 
     /**

@@ -317,6 +317,9 @@ final class RecoveredOrder {
                 ledger.openCall().isEmpty() && ledger.standing(Effect.of(due)).isEmpty();
         DeadLetters.file(order, due, reason, Restored.ERROR, true);
         order.changeUnseen(state -> state.reason = reason);
+        if (due == Step.PAYMENT && clean && ledger.holdsMade() > 0) {
+            order.apply(new Fact.HoldReleased());
+        }
         order.apply(new Fact.Parked(due, reason, clean));
         if (due == Step.PAYMENT && !clean) {
             order.apply(new Fact.HoldFound(Hold.UNKNOWN, stored.holdExpiresAt));
