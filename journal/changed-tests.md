@@ -770,6 +770,8 @@ A second reader traced these. Two of them had hidden a fault of the gate.
 **A second reader** found all three as strict. The two new tests demand more adapters than the old one, and still that the new key works at once and the old one gets 401. The region's test keeps its assertions, and what it no longer does is refused in a test of its own.
 The plant only hides the marks, which lets an old copy get further than it could without it.
 
+Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJoinedKeepsItsNumberUnderANewSecretAndUrl`) started the nodes by hand after `down`, and left both simulators stopped. No node takes a key in that state any more, so they start the simulators too. Their assertions are unchanged.
+
 ### The founding of a shard
 
 - `HeardLeases` no longer counts a twin as exposed if its copy lacks the group's first write, and no provider had heard that group when the twin started. The twin is then [as much the cluster as the other](lease.md#a-new-cluster). Every other twin is judged as before.

@@ -33,6 +33,7 @@ class JoinedNodeSettingsIT {
             cluster.kill(3);
             String old = replaceOperatorKey(cluster);
             cluster.run("down").succeeded();
+            cluster.startSimulators();
             startAndAwaitPort(cluster, 3);
             assertThat(status(cluster.url(3), old)).isEqualTo(503);
 
@@ -144,6 +145,7 @@ class JoinedNodeSettingsIT {
             cluster.kill(3);
             String old = replaceOperatorKey(cluster);
             cluster.run("down").succeeded();
+            cluster.startSimulators();
             UnaryOperator<String> move =
                     word -> word.matches("--(payment|warehouse)-url.*") ? word : word.replace("127.0.0.1", "127.0.0.2");
             IntFunction<URI> moved =

@@ -121,6 +121,21 @@ final class TestCluster implements AutoCloseable {
                 .start();
     }
 
+    /** After {@code down}. Nodes that all start afresh take no key until a provider answers. */
+    void startSimulators() throws IOException {
+        for (JsonNode simulator : file().path("simulators")) {
+            Run.command(simulator
+                            .path("command")
+                            .valueStream()
+                            .skip(1)
+                            .map(JsonNode::asString)
+                            .toArray(String[]::new))
+                    .redirectErrorStream(true)
+                    .redirectOutput(Path.of(simulator.path("log").asString()).toFile())
+                    .start();
+        }
+    }
+
     /** Starts {@link #editedCommand}, whose output replaces the node's log. */
     Process startEdited(int node, UnaryOperator<String> edit) throws IOException {
         return editedCommand(node, edit)

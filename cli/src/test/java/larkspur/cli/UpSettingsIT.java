@@ -200,6 +200,7 @@ class UpSettingsIT {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
             cluster.run("up", "--nodes=4").succeeded();
             cluster.run("down").succeeded();
+            cluster.startSimulators();
             Path secrets = Secrets.file(dir);
             String secret = cluster.file().path("cluster_secret").asString();
             Files.writeString(

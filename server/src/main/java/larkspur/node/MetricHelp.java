@@ -31,6 +31,8 @@ final class MetricHelp implements MeterFilter {
             entry("larkspur.gate.recent.calls", "Calls to the provider in the last 90 s"),
             entry("larkspur.gate.recent.failures", "Those of them that have failed"),
             entry("larkspur.groups.closed", "Groups that have closed, and need an operator"),
+            entry("larkspur.index.cache.bytes", "Memory that holds the indexes of the stored files"),
+            entry("larkspur.index.cache.misses", "Blocks of an index that had to be read from disk"),
             entry("larkspur.loop.busy.ratio", "The share of the time in which the node's main thread works"),
             entry("larkspur.loop.lag.seconds", "How long the node usually holds a request up"),
             entry("larkspur.oldest.pending.seconds", "The longest wait of a pending order"),

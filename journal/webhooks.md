@@ -1,0 +1,19 @@
+# Webhooks are one more sink of the feed
+
+The [feed](feed.md) already kept each event in its shard until a sink confirmed it. So a webhook is a `Sink`, and adds nothing to the replicated state or to an order's path. [The guide](../docs/webhooks.md) has the rules.
+
+| Choice | Why |
+|---|---|
+| One batch under way for each shard | It keeps each order's events in order with no numbering. The price is a rate that depends on the receiver's latency, which splitting raises |
+| One destination, Kafka or a URL | An event is deleted when it is confirmed. Several destinations would each need a cursor, and the slowest would fill the disks |
+| Only 413 and 422 halve a batch | Many receivers answer 400 to a bad signature. Halving on that would turn one wrong secret into a thousand requests for each page, and set every order aside |
+| An empty batch before the setting changes | A wrong URL or secret is refused at the command, where somebody is watching |
+| No word of an answer is kept, except its status | The operator chooses the URL, and a node must not become a way to read pages inside the company's network |
+| The JDK's HTTP client on virtual threads | A shard has one request at a time, so the loop's own client would save nothing, and it would put a stranger's answers on the loop |
+
+The tests check the signatures with the Standard Webhooks project's own library, and all their receivers are on loopback.
+
+## Where to go on
+
+- Filters by the type of event. Most receivers want two of the five.
+- `reference` reaches a provider only in the calls that make something. A capture, a refund and a dispatch name the order alone.
