@@ -277,7 +277,7 @@ class JudgeTest {
 
     @Test
     void aSplitThatOnlyATwinGrantedIsAskedForAgain() {
-        Shop.run(SMALL, Plant.NONE, shop -> {
+        Shop.run(SMALL, new AbsentWitnesses(), shop -> {
             shop.awaitRest();
             shop.takeDown(Provider.values());
             Fleet twin = shop.world.backups.startTwin(shop.world.backups.take(), false);

@@ -1,5 +1,8 @@
 package larkspur.simulation;
 
+import larkspur.transport.HttpRequest;
+import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.simulation.RestoreTest.awaitStuck;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
@@ -610,6 +613,42 @@ class RecoveryTest {
             shop.awaitRecovery();
 
             assertThat(shop.read(stuck)).isEqualTo(stuck);
+        });
+    }
+
+    /** The shard takes its own renewal for that of another copy, until the lease has run out again. */
+    @Test
+    void aRenewalThatArrivesAfterAPowerCutIsNoReasonToRecover() {
+        List<Runnable> repeats = new ArrayList<>();
+        Plant late = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> {
+                    if (request.path().equals(HeardLeases.PATH) && new String(request.body(), UTF_8).contains("/s0/")) {
+                        lastRenewal = request;
+                    }
+                    repeats.add(() -> client.send(lastRenewal, timeout, _ -> {}));
+                    client.send(request, timeout, then);
+                };
+            }
+
+            private HttpRequest lastRenewal;
+        };
+        Shop.run(SMALL, late, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+            shop.awaitRest();
+            shop.world.fleet.inService().forEach(shop.world.fleet.cluster()::losePower);
+            repeats.clear();
+            shop.world.fleet.inService().forEach(shop.world.fleet::startIfDead);
+            shop.world.simulation.runFor(Duration.ofMillis(3500));
+            repeats.forEach(Runnable::run);
+            shop.idle(1);
+
+            shop.world.recoveries.recoverAll();
+            shop.awaitRecovery();
+
+            assertThat(shop.world.story.counts()).doesNotContainKey("shards recovered");
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 

@@ -348,7 +348,17 @@ final class Fencing {
                 return;
             }
         }
-        raise(second);
+        if (!run.row().getAsked().getTakeOver() && awaitsOnlyALease()) {
+            // Whoever renewed it has stopped, or the renewal was a late one of the shard's own. Its start check decides the rest.
+            describe();
+        } else {
+            raise(second);
+        }
+    }
+
+    private boolean awaitsOnlyALease() {
+        return groups.stream().anyMatch(RecoveryReply::getAwaitsLease)
+                && groups.stream().allMatch(group -> (group.getOpen() || group.getAwaitsLease()) && !group.getLostFence());
     }
 
     private static List<String> regionsIn(List<Survey> surveys) {

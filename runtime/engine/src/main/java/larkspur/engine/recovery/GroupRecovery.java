@@ -166,6 +166,7 @@ public final class GroupRecovery {
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())
                 .setOpen(fence.isOpen() && !fence.hasRunningCopy())
+                .setAwaitsLease(fence.isOpen() && fence.hasRunningCopy())
                 .setRecovering(isRecovering())
                 .setUpgrading(fence.isUpgrading())
                 .setLostFence(fence.regions().stream().anyMatch(RegionFence::hasLostFence));
