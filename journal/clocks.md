@@ -49,6 +49,12 @@ since a history doesn't show whether a shard restarted.
 ## The middle of three clocks
 
 Five rare seeds listed a customer's orders out of order. In each, one node's clock had been an hour off, and the cluster had two histories whose ids then interleaved wrongly. Orders are now dated by the middle one of the node's, payment's and the warehouse's clocks, so no one wrong clock counts.
-Two providers with the same wrong date outvote a node, and a node that has not heard both keeps to its own clock.
+Two providers with the same wrong date outvote a node.
 
-That made the seeds less searching, since a stepped clock seldom reached an id any more. Providers with no dates at all would not do, because holds must end by payment's clock. So in three of four seeds with clock steps only the warehouse gives no date. The node's clock then counts for ids exactly as before, and the fourth seed covers the vote.
+That made the seeds less searching, since a stepped clock seldom reached an id any more. Providers with no dates at all would not do, because holds must end by payment's clock. So in three of four seeds with clock steps the warehouse at first gave no date, and a node that had not heard both providers kept to its own clock.
+
+Seed 9706851 showed what that left: with payment's date alone, a step of an hour reached the ids, a restore brought back an order that had never committed, and it was listed above a newer one. The manual's limit did not cover that, since a provider had told the time.
+Two clocks have no majority, but the node has a third, its steady clock. If the one provider agrees with the time from before the step and not with the time after it, the node keeps the former.
+What remains has no majority to find: a node that starts with a wrong clock and hears one provider, two wrong clocks, or no provider's date.
+
+The seeds must still put wrong times into ids, so in those three of four the warehouse now dates each answer by the clock of the node that asked. A step then counts from the warehouse's next answer, which is within a second while it is up.

@@ -503,7 +503,7 @@ final class Fleet {
         process.setSaturated(host.overloaded);
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
-        InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
+        InstantSource clock = clockOf(host);
         Network network = new Tap(
                 plant.network(node, process.network(), loop),
                 (to, topic, message) -> topic == Network.Topic.DIRECTORY && (isKeptFromNews(node) || isKeptFromNews(to))
@@ -570,12 +570,16 @@ final class Fleet {
         retire(node);
     }
 
+    private InstantSource clockOf(Host host) {
+ return () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
+ }
+
     private HttpClient client(SimulatedProcess process, Provider provider, URI address) {
         HttpClient connection = leases.watch(
                 providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.at(provider, address))));
         return plant.providerClient(
                 (request, timeout, callback) -> {
-                    connection.send(request, timeout, callback);
+                    connection.send(request, timeout, result -> callback.accept(providers.asSeenBy(clockOf(host(process.node())), provider, result)));
                     // Leases are renewed all the time, and would draw the faults away from the calls.
                     if (request.path().equals(HeardLeases.PATH)) {
                         return;

@@ -53,7 +53,7 @@ final class Twists {
         List<Fault> faults = world.plan.faults();
         if (faults.contains(Fault.CLOCK_STEP) && seed % 4 != 0) {
             world.story.count("runs in which a stepped clock can reach ids", 1);
-            world.providers.leaveWarehouseUndated();
+            world.providers.letWarehouseEchoClocks();
         }
         if (Extra.FAILING_STORES.isIn(seed)) {
             world.simulation.runFor(FIRST_FULL_COPY);

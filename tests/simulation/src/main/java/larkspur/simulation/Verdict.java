@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import larkspur.intake.orders.Stamps;
+import larkspur.events.OrderRef;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toMap;
 
@@ -56,7 +58,7 @@ final class Verdict {
                         .forEach(finding -> failures.add("Before a restore, " + finding)));
         Evidence kept = Recollection.of(forks, history, audit, calls);
         failures.addAll(Evidence.words(Stream.concat(kept.judge(terms, world.story).stream(), earlyRefusals(kept))
-                .filter(finding -> !isBookedAgainstATwin(finding, calls))));
+                .filter(finding -> !isBookedAgainstATwin(finding, calls) && !isListedByTwoWrongClocks(finding))));
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
         failures.addAll(new OldCopies(forks, world.story).judge(all));
         failures.addAll(new Dismissals(world.clients.dismissals(), calls).judge());
@@ -110,6 +112,15 @@ final class Verdict {
                         .anyMatch(call ->
                                 call.getOrder().equals(finding.order()) && forks.mayHaveHadATwin(call.getCustomer()))
                 && done.containsAll(List.of("cancelled", "voided", "booked", "unbooked"));
+    }
+
+    /** The stated limit of a list's order: there were two histories, and a node's clock and the warehouse's both put this id in the future. */
+    private boolean isListedByTwoWrongClocks(Finding finding) {
+        return finding.text().contains("listed above the newer")
+                && finding.order() != null
+                && world.providers.doesWarehouseEchoClocks()
+                && !forks.all().isEmpty()
+                && Stamps.millis(OrderRef.stampOf(finding.order())) > world.story.now().toEpochMilli();
     }
 
     /** By the ledger and the requests alone, so that it holds whatever any history has shown. A card that a script gives to several keys names none. */
