@@ -792,3 +792,8 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 
 - `console.test.js` expected the refund dialog to refuse `12,50`, which it now reads. It types `12.505`, which must still be refused, and `staff.test.js` has the amounts that could mean two things.
 - `OrderClientTest` expected a poll to wait 20 s, which outlasts a proxy's usual 15 s. It expects 10 s. `aResendWaitsOnlyForTheTimeThatIsLeft` needs a wait whose first poll is under that limit, so it waits 12 s in place of 19 s.
+### Three seeds, and a judge's own test
+
+- `verify` counts an order that shows `awaits_dispatch` toward the backlog's limit, unless its capture has failed. [The manual](../docs/outages.md) always did, and seed 9704277 blamed the nodes for a refusal while the warehouse refused a dispatch.
+- In the seeds in which a stepped clock reaches ids, the warehouse [echoes the node's clock](clocks.md#the-middle-of-three-clocks) in place of giving no date. In those seeds alone, and only after a restore or a twin, the judge lets an order whose id lies in the future be listed above a newer one. That is the stated limit of two wrong clocks.
+- `JudgeTest.aSplitThatOnlyATwinGrantedIsAskedForAgain` needs a twin that takes an operator's key while both providers are down, which no twin does any more. It gets one from the plant `AbsentWitnesses`, and asserts the same.

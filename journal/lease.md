@@ -148,3 +148,8 @@ Only a running shard that stopped whenever it reached no witness could close the
 
 A second reader, a model that wrote none of this, tried to break that proof. A rule that closes the gap must make some write visible outside the nodes before its 202, or must stop a shard that reaches no witness.
 The first is `backup-wait`. The second refuses orders while payment is down, if the warehouse is down too, and still leaves the last beat. The proof did not cover folders from before the founding, which have [their own rule](#a-new-cluster) now.
+
+## A late renewal looks like a running copy
+
+A renewal that was sent before a power cut can arrive after the new leader has read the lease. The shard then waits four seconds more, and says that another copy runs. In seeds 9701828 and 9706139 the operator ran `recover` in that time.
+It watched the providers for four seconds, saw nobody, and recovered a sound shard, which parks its open orders. A shard that lacks only its lease is now recovered only with `--take-over`. Otherwise `recover` asks it again, and finds it open or closed.

@@ -153,6 +153,15 @@ class LegalOdditiesTest {
     }
 
     @Test
+    void anOrderThatOwesItsDispatchCountsTowardTheLimit() {
+        Story story = happy().read(500, confirmed().setVersion(49).setAwaitsDispatch(true))
+                .next("k2", "o2")
+                .answer(20_000, 503, "backlog_full")
+                .limited(1, 1);
+        assertThat(story.findings().broken()).doesNotContain(Promise.P8);
+    }
+
+    @Test
     void aRefusalMayBeAsOldAsItsRequest() {
         Story story = happy().read(500, confirmed())
                 .next("k2", "o2")

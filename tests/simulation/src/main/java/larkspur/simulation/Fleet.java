@@ -571,15 +571,19 @@ final class Fleet {
     }
 
     private InstantSource clockOf(Host host) {
- return () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
- }
+        return () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
+    }
 
     private HttpClient client(SimulatedProcess process, Provider provider, URI address) {
         HttpClient connection = leases.watch(
                 providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.at(provider, address))));
         return plant.providerClient(
                 (request, timeout, callback) -> {
-                    connection.send(request, timeout, result -> callback.accept(providers.asSeenBy(clockOf(host(process.node())), provider, result)));
+                    connection.send(
+                            request,
+                            timeout,
+                            result -> callback.accept(
+                                    providers.asSeenBy(clockOf(host(process.node())), provider, result)));
                     // Leases are renewed all the time, and would draw the faults away from the calls.
                     if (request.path().equals(HeardLeases.PATH)) {
                         return;

@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.intake.orders.Stamps;
-import larkspur.events.OrderRef;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toMap;
 
@@ -13,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
+import larkspur.intake.orders.Stamps;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
@@ -120,7 +120,8 @@ final class Verdict {
                 && finding.order() != null
                 && world.providers.doesWarehouseEchoClocks()
                 && !forks.all().isEmpty()
-                && Stamps.millis(OrderRef.stampOf(finding.order())) > world.story.now().toEpochMilli();
+                && Stamps.millis(OrderRef.stampOf(finding.order()))
+                        > world.story.now().toEpochMilli();
     }
 
     /** By the ledger and the requests alone, so that it holds whatever any history has shown. A card that a script gives to several keys names none. */

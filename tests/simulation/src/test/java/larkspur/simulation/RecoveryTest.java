@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.transport.HttpRequest;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.simulation.RestoreTest.awaitStuck;
 import static larkspur.simulators.Provider.PAYMENT;
@@ -9,6 +7,7 @@ import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import larkspur.spi.v1.RecoveryReport;
 import larkspur.spi.v1.RecoveryReport.Phase;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -63,7 +63,8 @@ final class Backlog {
                 counted = true;
                 lastFailed = Long.MIN_VALUE;
             }
-            if (counted && state.first().isAtRest()) {
+            boolean owesDispatch = state.order().getAwaitsDispatch() && !charge.equals("failed");
+            if (counted && state.first().isAtRest() && !owesDispatch) {
                 until = state.first().answeredMicros() / SECOND_MICROS + marginSeconds;
                 changeBySecond.merge(until, -1L, Long::sum);
                 counted = false;

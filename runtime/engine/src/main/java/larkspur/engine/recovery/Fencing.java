@@ -349,7 +349,8 @@ final class Fencing {
             }
         }
         if (!run.row().getAsked().getTakeOver() && awaitsOnlyALease()) {
-            // Whoever renewed it has stopped, or the renewal was a late one of the shard's own. Its start check decides the rest.
+            // Whoever renewed it has stopped, or the renewal was a late one of the shard's own. Its start check decides
+            // the rest.
             describe();
         } else {
             raise(second);
@@ -358,7 +359,8 @@ final class Fencing {
 
     private boolean awaitsOnlyALease() {
         return groups.stream().anyMatch(RecoveryReply::getAwaitsLease)
-                && groups.stream().allMatch(group -> (group.getOpen() || group.getAwaitsLease()) && !group.getLostFence());
+                && groups.stream()
+                        .allMatch(group -> (group.getOpen() || group.getAwaitsLease()) && !group.getLostFence());
     }
 
     private static List<String> regionsIn(List<Survey> surveys) {
