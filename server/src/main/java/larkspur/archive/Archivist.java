@@ -1,5 +1,8 @@
 package larkspur.archive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,21 +24,25 @@ import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
+import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sweeps the shards that this node leads, one batch at a time: gather, begin the upload, have it cleared, write and read back both copies, have a peer find it, shelve, release. It is an ordinary
- * client of intake and stores nothing itself, so it may stop or lose the lead between any two steps. Before the shelving that
+ * client of intake, which keeps its place, so it may stop or lose the lead between any two steps. Before the shelving that
  * leaves files which nothing names, and after it orders that are in both places, and are archived again.
  */
 final class Archivist {
     /** While a disk is filling, an order stays only until its shopper has seen it finish. */
     private static final Duration AGE_WHEN_PRESSED = Duration.ofSeconds(10);
 
-    /** A sweep reads every row, so this is about how often an order is read before it goes. */
+    /** A sweep reads every row that is not sealed, so this is about how often such an order is read before it goes. */
     private static final int SWEEPS_IN_AN_AGE = 3;
+
+    /** Each sweep adds a file to every slice, and rewrites the sealed files that it takes only a part of. */
+    private static final Duration LONGEST_BETWEEN_SWEEPS = Duration.ofDays(1);
 
     /** A recovered shard withholds its lost orders until their search is found to be due. */
     private static final Duration IDLE_POLL = Duration.ofMillis(200);
@@ -43,6 +50,10 @@ final class Archivist {
     private static final Duration LATE_AFTER = Duration.ofMinutes(10);
     private static final Duration REST = Duration.ofSeconds(1);
     private static final Duration BREATH = Duration.ofMillis(2);
+
+    /** Between two steps while the node has no CPU to spare, as in a sale. It then archives about 200 orders a second. */
+    private static final Duration BREATH_UNDER_LOAD = Duration.ofMillis(500);
+
     private static final int RELEASED_AT_ONCE = 128;
 
     private record Written(Shelve.Builder shelve, ByteString index) {}
@@ -124,6 +135,12 @@ final class Archivist {
         sweeps.computeIfAbsent(shard, Sweep::new).search = null;
     }
 
+    /** A disk that is filling comes before the sale. */
+    private void afterBreath(int shard, Runnable step) {
+        boolean busy = loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1 && !intakes.isPressed(shard);
+        loop.schedule(busy ? BREATH_UNDER_LOAD : BREATH, step);
+    }
+
     private void takeTurn() {
         Optional<Home> archive = labels.usable();
         for (int tried = 0; archive.isPresent() && tried < intakes.shards(); tried++) {
@@ -138,6 +155,8 @@ final class Archivist {
                 if (moves.advance(archive.get(), lastShard, batchIfDue) || sweep.advance()) {
                     return;
                 }
+            } else if (sweeps.containsKey(lastShard)) {
+                sweeps.get(lastShard).leave();
             }
         }
         loop.schedule(IDLE_POLL, this::takeTurn);
@@ -153,6 +172,9 @@ final class Archivist {
         LostOrderSearch search;
 
         boolean complete;
+
+        /** Whether this node has asked the shard where its last sweep stopped, since it came to lead it. */
+        boolean resumed;
 
         Sweep(int shard) {
             this.shard = shard;
@@ -180,7 +202,18 @@ final class Archivist {
         boolean isDue() {
             return !next.isEmpty()
                     || !complete
-                    || loop.nanoTime() - beganNanos >= Math.max(REST.toNanos(), age().toNanos() / SWEEPS_IN_AN_AGE);
+                    || loop.nanoTime() - beganNanos >= periodNanos();
+        }
+
+        long periodNanos() {
+            return Math.clamp(age().toNanos() / SWEEPS_IN_AN_AGE, REST.toNanos(), LONGEST_BETWEEN_SWEEPS.toNanos());
+        }
+
+        /** The next leader takes it further. */
+        void leave() {
+            next = ByteString.EMPTY;
+            complete = false;
+            resumed = false;
         }
 
         Duration age() {
@@ -213,6 +246,9 @@ final class Archivist {
             Gather.Builder gather = Gather.newBuilder()
                     .setFrom(sweep.next)
                     .setAgeMillis(sweep.age().toMillis());
+            if (!sweep.resumed) {
+                gather.setResumeWithinMillis(NANOSECONDS.toMillis(sweep.periodNanos()));
+            }
             ask(ArchiveRequest.newBuilder().setGather(gather), result -> {
                 if (result.hasUnsearched()) {
                     sweep.complete = false;
@@ -220,6 +256,8 @@ final class Archivist {
                     return;
                 }
                 Gathered gathered = result.getGathered();
+                sweep.resumed = true;
+                sweep.beganNanos -= MILLISECONDS.toNanos(gathered.getSweptAgoMillis());
                 if (!first.hasSlice()) {
                     first = gathered;
                 }
@@ -229,10 +267,10 @@ final class Archivist {
                 if (!sweep.next.isEmpty()
                         && Bytes.compare(sweep.next, first.getSlice().getTo()) < 0
                         && bytes < sizes.batchBytes()) {
-                    loop.schedule(BREATH, this::gather);
+                    afterBreath(sweep.shard, this::gather);
                 } else if (copies.isEmpty()) {
                     noteProgress();
-                    loop.schedule(BREATH, Archivist.this::takeTurn);
+                    afterBreath(sweep.shard, Archivist.this::takeTurn);
                 } else {
                     begin();
                 }
@@ -281,6 +319,7 @@ final class Archivist {
                                 .setArchive(home.idFor(first.getArchive()))
                                 .setEdition(first.getEdition())
                                 .addAllSlices(slices)
+                                .setSummary(Summaries.of(begun.file().name(), begun.file().name(), copies.getFirst().getKey(), copies.getLast().getKey()))
                                 .setNewestStamp(copies.stream()
                                         .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
                                         .max()
@@ -310,9 +349,12 @@ final class Archivist {
                     .setUsualAgeMillis(settings.get().age().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
+            if (to == copies.size()) {
+                shelved.setNext(sweep.next);
+            }
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {
                 archived += to - from;
-                release(to);
+                afterBreath(sweep.shard, () -> release(to));
             });
         }
 

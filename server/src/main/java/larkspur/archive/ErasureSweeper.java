@@ -12,13 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.archive.SweepBatch.File;
 import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.ArchiveResult;
 import larkspur.intake.v1.Erasure;
-import larkspur.intake.v1.ErasurePage;
+import larkspur.intake.v1.FileSummary;
 import larkspur.intake.v1.Sweep;
 import larkspur.intake.v1.SweepProgress;
 import larkspur.platform.Loop;
@@ -27,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes erased customers' data from the files of the shards that this node leads. It reads every file of orders, since no index
- * names an outdated copy or what a crash has left behind. The shard keeps its place, so another node can go on from there.
+ * Removes erased customers' data from the files of the shards that this node leads. It lists every file of orders, since no index
+ * names an outdated copy or what a crash has left behind, and reads those that their {@link Summaries} don't show to be clean. The shard keeps its place, so another node can go on from there.
  */
 final class ErasureSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(ErasureSweeper.class);
@@ -36,6 +40,9 @@ final class ErasureSweeper {
     private static final Duration LONGEST_REST = Duration.ofSeconds(20);
 
     private static final int FILES_BETWEEN_REPORTS = 16;
+
+    /** A sweep that has met a damaged file reports only at its end. The next one reads the files that it leaves out then. */
+    private static final int MOST_UNREPORTED = 4096;
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -87,29 +94,46 @@ final class ErasureSweeper {
                 ArchiveRequest.newBuilder().setSweep(question),
                 reply -> reply.map(answer -> answer.getChore().getSweep())
                         .filter(due -> due.getErasuresCount() > 0)
-                        .ifPresentOrElse(
-                                due -> begin(
-                                        shard, home, due, new ArrayList<>(due.getErasuresList()), ByteString.EMPTY),
-                                () -> revisit(shard, home)));
+                        .ifPresentOrElse(due -> begin(shard, home, due), () -> revisit(shard, home)));
     }
 
-    /** First adds the earlier erasures that the shard remembers, from this place in their list on. */
-    private void begin(int shard, Home home, Sweep due, List<Erasure> all, ByteString from) {
+    private void begin(int shard, Home home, Sweep due) {
+        List<Erasure> all = new ArrayList<>(due.getErasuresList());
+        Summaries summaries = new Summaries();
+        all.forEach(erasure -> summaries.add(erasure, due.getRound() - 1));
+        Runnable start = () -> new Run(shard, home, due, all, summaries).start();
+        Runnable readSummaries = () -> readPages(shard, ByteString.EMPTY, ArchiveRequest.Builder::setListSummaries, start, result -> {
+            summaries.add(result.getSummaries().getSummariesList());
+            return result.getSummaries().getNext();
+        });
         if (!due.getRemembers()) {
-            new Run(shard, home, due, all).start();
+            start.run();
             return;
         }
-        intakes.ask(shard, ArchiveRequest.newBuilder().setListErasures(from), reply -> {
+        readPages(shard, ByteString.EMPTY, ArchiveRequest.Builder::setListErasures, due.getSummarizes() ? readSummaries : start, result -> {
+            all.addAll(result.getErasures().getErasuresList());
+            result.getErasures().getErasuresList().forEach(erasure -> summaries.add(erasure, erasure.getAfterRound()));
+            return result.getErasures().getNext();
+        });
+    }
+
+    /** @param take returns where the list goes on, which is empty at its end */
+    private void readPages(
+            int shard,
+            ByteString from,
+            BiFunction<ArchiveRequest.Builder, ByteString, ArchiveRequest.Builder> question,
+            Runnable then,
+            Function<ArchiveResult, ByteString> take) {
+        intakes.ask(shard, question.apply(ArchiveRequest.newBuilder(), from), reply -> {
             if (reply.isEmpty()) {
                 visitFrom(shard + 1);
                 return;
             }
-            ErasurePage page = reply.get().getChore().getErasures();
-            all.addAll(page.getErasuresList());
-            if (page.getNext().isEmpty()) {
-                new Run(shard, home, due, all).start();
+            ByteString next = take.apply(reply.get().getChore());
+            if (next.isEmpty()) {
+                then.run();
             } else {
-                begin(shard, home, due, all, page.getNext());
+                readPages(shard, next, question, then, take);
             }
         });
     }
@@ -132,9 +156,15 @@ final class ErasureSweeper {
         private final Sweep sweep;
         private final List<ShardFiles> folders;
         private final FileEraser eraser;
+        private final Summaries summaries;
+
+        /** Of the files that have been found clean since the last report. */
+        private final List<FileSummary> unreported = new ArrayList<>();
+
         private final Deque<File> failed = new ArrayDeque<>();
 
-        Run(int shard, Home home, Sweep sweep, List<Erasure> erasures) {
+        Run(int shard, Home home, Sweep sweep, List<Erasure> erasures, Summaries summaries) {
+            this.summaries = summaries;
             this.shard = shard;
             this.home = home;
             this.sweep = sweep;
@@ -168,7 +198,10 @@ final class ErasureSweeper {
             for (ShardFiles folder : folders) {
                 // Before the list, so that each upload is either stopped or listed.
                 home.store().cancelUploads(folder.folder());
-                folder.list().forEach(name -> files.add(new File(folder, name)));
+                Map<ByteString, Set<ByteString>> versions = sweep.getSummarizes() ? folder.listVersions() : Map.of();
+                folder.list().stream()
+                        .filter(name -> !summaries.showClean(name, versions.getOrDefault(name, Set.of())))
+                        .forEach(name -> files.add(new File(folder, name)));
             }
             return files.stream()
                     .filter(file -> Bytes.compare(file.name(), sweep.getLastFile()) > 0)
@@ -213,6 +246,7 @@ final class ErasureSweeper {
                             worker,
                             home,
                             eraser,
+                            this::noteClean,
                             result -> result.ifPresentOrElse(
                                     left -> {
                                         failed.addAll(left);
@@ -222,8 +256,15 @@ final class ErasureSweeper {
                     .start(files);
         }
 
+        private void noteClean(FileSummary.Builder summary) {
+            if (sweep.getSummarizes() && unreported.size() < MOST_UNREPORTED) {
+                unreported.add(summary.setCleanRound(sweep.getRound()).build());
+            }
+        }
+
         private void report(SweepProgress.Builder progress, Runnable goOn) {
-            progress.setTimeline(sweep.getTimeline()).setRound(sweep.getRound());
+            progress.setTimeline(sweep.getTimeline()).setRound(sweep.getRound()).addAllSummaries(unreported);
+            unreported.clear();
             intakes.ask(shard, ArchiveRequest.newBuilder().setSweep(progress), reply -> {
                 if (reply.isPresent() && intakes.leads(shard)) {
                     goOn.run();

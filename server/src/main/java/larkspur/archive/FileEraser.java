@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.archive.v1.Entry;
@@ -15,6 +16,7 @@ import larkspur.archive.v1.Move;
 import larkspur.events.OrderRef;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.v1.Erasure;
+import larkspur.intake.v1.FileSummary;
 
 /**
  * Replaces a file of orders with one that lacks some customers' personal data. A version is deleted only for one that was written after it, by
@@ -23,8 +25,12 @@ import larkspur.intake.v1.Erasure;
 final class FileEraser {
     sealed interface Outcome {}
 
-    /** Every version has been read, and none has the data. */
-    record Clean(long bytesRead) implements Outcome {}
+    /**
+     * Every version has been read, and none has the data.
+     *
+     * @param summary empty if there are several versions
+     */
+    record Clean(long bytesRead, Optional<FileSummary.Builder> summary) implements Outcome {}
 
     /** A clean version is durable, and the old ones have yet to be deleted. */
     record Replaced(ShardFiles replacements, ByteString name, List<String> old) implements Outcome {}
@@ -87,7 +93,15 @@ final class FileEraser {
             if (!versions.listed.isEmpty() && !versions.listed.equals(replacements.listReplacements())) {
                 throw new IOException(replacements.folder() + " keeps changing");
             }
-            return new Clean(versions.bytes);
+            List<List<Entry>> blocks = List.copyOf(clean.values());
+            return new Clean(
+                    versions.bytes,
+                    Optional.of(Summaries.of(
+                                    file,
+                                    versions.listed.isEmpty() ? file : versions.listed.getFirst(),
+                                    blocks.getFirst().getFirst().getKey(),
+                                    blocks.getLast().getLast().getKey()))
+                            .filter(_ -> versions.paths.size() == 1));
         }
         Replaced replaced =
                 new Replaced(replacements, write(versions.paths, replacements, encode(clean, nonce)), versions.paths);

@@ -9,8 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -151,6 +155,21 @@ record ShardFiles(ObjectStore objectStore, String folder) {
             names.addAll(objectStore.children(folder + "/" + part));
         }
         return namesAmong(names.stream());
+    }
+
+    /** The names of each file's original and replacements, as far as one listing shows them. */
+    Map<ByteString, Set<ByteString>> listVersions() throws IOException {
+        Map<ByteString, Set<ByteString>> versions = new HashMap<>();
+        for (String path : objectStore.list(folder)) {
+            List<ByteString> names = NAME.matcher(path.substring(folder.length()))
+                    .results()
+                    .map(name -> ByteString.fromHex(name.group(1)))
+                    .toList();
+            if (path.endsWith(SUFFIX) && !names.isEmpty()) {
+                versions.computeIfAbsent(names.getFirst(), _ -> new HashSet<>()).add(names.getLast());
+            }
+        }
+        return versions;
     }
 
     /** The files in a folder of replacements. While one replaces another, it may miss both. */

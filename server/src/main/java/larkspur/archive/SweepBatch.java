@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import larkspur.intake.v1.FileSummary;
 import larkspur.platform.Loop;
 import larkspur.spi.Bytes;
 
@@ -37,6 +38,7 @@ final class SweepBatch {
     private final StoreWorker worker;
     private final Home home;
     private final FileEraser eraser;
+    private final Consumer<FileSummary.Builder> onClean;
     private final Consumer<Optional<List<File>>> then;
     private final Deque<File> due = new ArrayDeque<>();
     private final SequencedMap<File, FileEraser.Replaced> replaced = new LinkedHashMap<>();
@@ -51,6 +53,7 @@ final class SweepBatch {
             StoreWorker worker,
             Home home,
             FileEraser eraser,
+            Consumer<FileSummary.Builder> onClean,
             Consumer<Optional<List<File>>> then) {
         this.loop = loop;
         this.random = random;
@@ -58,6 +61,7 @@ final class SweepBatch {
         this.worker = worker;
         this.home = home;
         this.eraser = eraser;
+        this.onClean = onClean;
         this.then = then;
     }
 
@@ -89,8 +93,11 @@ final class SweepBatch {
     private void read(File file) {
         ByteString nonce = Bytes.of(random.nextLong(), random.nextLong());
         step(file, this::readNext, () -> switch (eraser.eraseFrom(file.folder, file.name, nonce)) {
-            case FileEraser.Clean(long bytesRead) ->
-                () -> loop.schedule(Duration.ofNanos(bytesRead * REST_NANOS_A_BYTE), this::readNext);
+            case FileEraser.Clean clean ->
+                () -> {
+                    clean.summary().ifPresent(onClean);
+                    loop.schedule(Duration.ofNanos(clean.bytesRead() * REST_NANOS_A_BYTE), this::readNext);
+                };
             case FileEraser.Replaced written ->
                 () -> {
                     replaced.put(file, written);

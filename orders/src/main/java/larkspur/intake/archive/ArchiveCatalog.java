@@ -60,6 +60,9 @@ final class ArchiveCatalog {
         } else if (catalog.hasUnnotedThroughStamp()) {
             next.setUnnotedThroughStamp(Math.max(catalog.getUnnotedThroughStamp(), shelve.getNewestStamp()));
         }
+        if (shelve.hasSummary()) {
+            FileSummaries.keep(tx, shelve.getSummary());
+        }
         if (shelve.getHasGap()) {
             next.setLossEdition(next.getEdition());
         }

@@ -1,9 +1,12 @@
 package larkspur.intake.archive;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import larkspur.events.Events;
 import larkspur.events.OrderEvent.HoldRenewed;
 import larkspur.events.OrderEvent.PaymentAuthorized;
@@ -11,6 +14,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
@@ -30,6 +34,7 @@ import larkspur.spi.Transaction;
 public final class ArchiveRequests {
     private static final Set<Integer> NEWS_OF_A_HOLD =
             Set.of(Events.typeOf(PaymentAuthorized.class), Events.typeOf(HoldRenewed.class));
+    private static final Duration CLOCK_ERROR = Duration.ofSeconds(10);
     private static final int MOST_ROWS = 512;
     private static final int MOST_BYTES = 256 << 10;
 
@@ -82,14 +87,18 @@ public final class ArchiveRequests {
                     case LIST_BATCHES -> result.setBatches(Provenance.batches(tx, archiveRequest.getListBatches()));
                     case LIST_ERASURES ->
                         result.setErasures(ErasureQueue.remembered(tx, archiveRequest.getListErasures()));
+                    case LIST_SUMMARIES -> result.setSummaries(FileSummaries.page(tx, archiveRequest.getListSummaries()));
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
     }
 
     private Gathered.Builder gather(Transaction tx, Gather request) {
-        ByteString from =
-                request.getFrom().isEmpty() ? OrderKeys.startOf(tx.range().first()) : request.getFrom();
+        OptionalLong sweptAgoMillis = SweepPlace.tooSoonAfter(tx, request);
+        if (sweptAgoMillis.isPresent()) {
+            return Gathered.newBuilder().setSweptAgoMillis(sweptAgoMillis.getAsLong());
+        }
+        ByteString from = SweepPlace.startOf(tx, request);
         Gathered.Builder gathered = Gathered.newBuilder()
                 .setEdition(ArchiveCatalog.edition(tx))
                 .setArchive(Tables.CATALOG.get(tx).getArchive())
@@ -106,7 +115,7 @@ public final class ArchiveRequests {
             int rows;
             int bytes;
         };
-        tx.scan(Tables.ORDERS, from, to, (key, row) -> {
+        BiPredicate<ByteString, OrderRow> visitor = (key, row) -> {
             if (++work.rows > MOST_ROWS || work.bytes > MOST_BYTES) {
                 gathered.setNext(key);
                 return false;
@@ -117,9 +126,27 @@ public final class ArchiveRequests {
                 work.bytes += row.getSerializedSize();
             }
             return true;
+        };
+        tx.readingBetween(Long.MIN_VALUE, latestDueMillis(tx, request), () -> {
+            tx.scan(Tables.ORDERS, from, to, visitor);
+            return gathered;
         });
         Provenance.noteGathered(tx, gathered);
+        if (gathered.getNext().isEmpty() && gathered.getCopiesCount() == 0) {
+            SweepPlace.noteEnd(tx);
+        }
         return gathered;
+    }
+
+    /** Sealed files of later orders are not read. An order that a wrong clock has dated in the future is due by its key's age, whatever its time. */
+    private static long latestDueMillis(Transaction tx, Gather request) {
+        boolean anyIsAhead = Stamps.millis(Backlogs.lastStamp(tx)) > tx.wallMillis() + CLOCK_ERROR.toMillis();
+        return anyIsAhead ? Long.MAX_VALUE : tx.wallMillis() - request.getAgeMillis();
+    }
+
+    /** Whether it may read many old rows, which the loop must not wait for. */
+    public static boolean readsOldRows(ArchiveRequest request) {
+        return request.hasGather() || request.hasRelease();
     }
 
     /** An order that recovery has yet to decide may lack changes, and only the nodes can withhold it. */
@@ -146,6 +173,9 @@ public final class ArchiveRequests {
                 ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row, shelved.getUsualAgeMillis());
             }
+        }
+        if (shelved.hasNext()) {
+            SweepPlace.note(tx, shelved.getNext());
         }
     }
 }

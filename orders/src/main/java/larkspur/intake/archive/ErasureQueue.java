@@ -15,7 +15,7 @@ import larkspur.intake.v1.SweepProgress;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
-/** The erasures that have yet to reach the archive's files. A sweep reads all of a shard's files, so it takes many erasures at once. */
+/** The erasures that have yet to reach the archive's files. A sweep lists all of a shard's files, so it takes many erasures at once. */
 public final class ErasureQueue {
     /** A sweep begins when the oldest erasure has waited this part of its time. Two sweeps then fit into the rest. */
     private static final int PARTS_UNTIL_DUE = 4;
@@ -33,7 +33,7 @@ public final class ErasureQueue {
             Tables.ERASED_CUSTOMERS.put(
                     tx,
                     customer,
-                    Erasure.newBuilder().setNewestOrder(newest.key()).build());
+                    Erasure.newBuilder().setNewestOrder(newest.key()).setAfterRound(bounds(tx).getRound()).build());
             UnsentMetadata.noteErasure(tx);
         }
         enqueue(tx, newest);
@@ -102,7 +102,7 @@ public final class ErasureQueue {
     static Sweep.Builder answer(Transaction tx, SweepProgress progress) {
         ErasureBounds before = bounds(tx);
         ErasureBounds.Builder bounds = before.toBuilder();
-        Sweep.Builder sweep = Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(true);
+        Sweep.Builder sweep = Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(true).setSummarizes(FileSummaries.areKept(tx));
         if (progress.getRound() > 0) {
             takeReport(tx, bounds, progress);
         } else if (!LostOrders.awaitSearch(tx)) {
@@ -133,6 +133,7 @@ public final class ErasureQueue {
             return;
         }
         bounds.setLastFile(progress.getLastFile());
+        progress.getSummariesList().forEach(summary -> FileSummaries.keep(tx, summary));
         while (progress.hasEnd() && bounds.getSwept() < bounds.getSweeping()) {
             bounds.setSwept(bounds.getSwept() + 1);
             ByteString number = Bytes.of(bounds.getSwept());

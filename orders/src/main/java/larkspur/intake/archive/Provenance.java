@@ -51,7 +51,7 @@ final class Provenance {
         gathered.setNoted(true);
         for (Copy copy : gathered.getCopiesList()) {
             if (Tables.COPY_NOTES.get(tx, copy.getKey()) == null) {
-                Tables.COPY_NOTES.put(
+                Tables.COPY_NOTES.insert(
                         tx,
                         copy.getKey(),
                         CopyNote.newBuilder().setFirstVersion(copy.getVersion()).build());

@@ -17,6 +17,7 @@ import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FenceBounds;
+import larkspur.intake.v1.FileSummary;
 import larkspur.intake.v1.IndexOrigin;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyEpoch;
@@ -139,6 +140,9 @@ public final class Tables {
     /** By the name of an index file. */
     public static final Table<IndexOrigin> INDEX_ORIGINS =
             new Table<>('y', IndexOrigin.getDefaultInstance()).inSection('o');
+
+    /** By the name of a file of orders. From cluster version 6. */
+    public static final Table<FileSummary> FILE_SUMMARIES = new Table<>('y', FileSummary.getDefaultInstance()).inSection('s');
 
     /** By order. */
     public static final Table<CopyNote> COPY_NOTES = new Table<>('y', CopyNote.getDefaultInstance()).inSection('c');

@@ -26,6 +26,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 
+    /** Whether rows that are not cached are fetched for it off the loop, and it is then answered anew. That holds for any request with a {@linkplain #readerOf reader} too. */
+    default boolean fetchesRows(Q request) {
+        return isSheddable(request);
+    }
+
     /** The bucket whose shard alone may answer it, or {@link #NO_BUCKET} if it is meant for whichever shard it is sent to. */
     default int bucketOf(Q request) {
         return NO_BUCKET;

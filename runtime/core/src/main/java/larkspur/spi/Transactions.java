@@ -1,10 +1,19 @@
 package larkspur.spi;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Runs pieces of background work one after another, each as a transaction of its own, so one that throws stops no other. */
 public interface Transactions {
     /** Returns the piece's result, or nothing if it threw, in which case it had no effect. */
     Optional<Boolean> attempt(Predicate<Transaction> piece);
+
+    /** The same for a piece that is tried again and again. If it would wait for the disk, it is dropped, and its rows are fetched meanwhile. */
+    default void attemptIfCached(Consumer<Transaction> piece) {
+        var _ = attempt(tx -> {
+            piece.accept(tx);
+            return true;
+        });
+    }
 }

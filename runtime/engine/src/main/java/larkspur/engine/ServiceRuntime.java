@@ -207,7 +207,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private boolean work() {
         outbox.upkeep();
         if (store.backpressure().isFlowing()) {
-            store.service().prune(store::attemptPiece);
+            store.service().prune(new Pieces(store));
         }
         if (!store.backpressure().hasRoom()) {
             return false;

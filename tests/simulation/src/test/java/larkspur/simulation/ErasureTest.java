@@ -1,6 +1,8 @@
 package larkspur.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -12,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -515,6 +520,59 @@ class ErasureTest {
             assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
             assertThat(archiveText(shop).contains(secretOf(KEPT))).isTrue();
         });
+    }
+
+    @Test
+    void aSweepReadsOnlyTheFilesThatMayHoldANewlyErasedCustomer() {
+        run(shop -> {
+            shop.world.objectStores.checkEvery(Duration.ofDays(7));
+            archiveAfter(shop, Duration.ofSeconds(2));
+            Map<String, Set<String>> filesOf = new HashMap<>();
+            for (String customer : List.of(ERASED, KEPT)) {
+                Set<String> before = filesOfOrders(shop);
+                place(shop, customer, 2);
+                awaitArchived(shop);
+                filesOf.put(customer, filesOfOrders(shop).stream().filter(not(before::contains)).collect(toSet()));
+            }
+            shop.idle(WITHIN_SECONDS);
+            Set<String> read = new HashSet<>();
+            shop.world.objectStores.duringEachRead(read::add);
+
+            erase(shop, ERASED);
+            shop.idle(2 * WITHIN_SECONDS);
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+            assertThat(read).containsAll(filesOf.get(ERASED)).doesNotContainAnyElementsOf(filesOf.get(KEPT));
+
+            read.clear();
+            shop.idle(2 * WITHIN_SECONDS);
+            assertThat(read).noneMatch(name -> name.contains("/orders/"));
+        });
+    }
+
+    /** Its summary says that it was clean, but that was before this erasure. */
+    @Test
+    void aFileThatWasAwayThroughoutAnErasuresSweepIsCleanedOnceItIsBack() {
+        run(shop -> {
+            archiveOrdersOfBoth(shop, 2);
+            erase(shop, KEPT);
+            shop.idle(WITHIN_SECONDS);
+            erase(shop, ERASED);
+            Map<String, byte[]> files = Map.copyOf(shop.world.objectStores.files());
+            shop.world.objectStores.files().keySet().removeAll(filesOfOrders(shop));
+            shop.idle(WITHIN_SECONDS);
+
+            shop.world.objectStores.files().putAll(files);
+            assertThat(archiveText(shop)).contains(secretOf(ERASED));
+            shop.idle(WITHIN_SECONDS);
+
+            assertThat(archiveText(shop).contains(secretOf(ERASED))).isFalse();
+        });
+    }
+
+    private static Set<String> filesOfOrders(Shop shop) {
+        return shop.world.objectStores.files().keySet().stream()
+                .filter(name -> name.contains("/orders/"))
+                .collect(toSet());
     }
 
     @Test

@@ -187,9 +187,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        /** Storefronts' requests fetch rows in the background. An operator's reads on the loop, since it is rare and may need very many blocks. */
+        /** Most of an operator's requests read on the loop, since they are rare and may need very many blocks. */
         private @Nullable RuntimeException attempt() {
-            return fetches < MOST_FETCHES && (!reader.isEmpty() || service.isSheddable(request))
+            return fetches < MOST_FETCHES && (!reader.isEmpty() || service.fetchesRows(request))
                     ? store.attemptWithoutWaiting(this::answer, this::retry)
                     : store.attempt(this::answer);
         }

@@ -1,0 +1,50 @@
+# Archiving sealed orders, and erasing them there
+
+## The problem
+
+With a week stored, a model tester found these costs in the archive of 0.5.0.
+
+| Work | Cost |
+|---|---|
+| A sweep for old orders | It read every order on the loop, and waited for the disk there, whatever the load. It began anew at each restart and each new leader, and took 22 minutes even if nothing was due |
+| A sweep for erased data | It read every file of the archive twice a day, at 8 MB a second, once the shard had ever had an erasure. By arithmetic that misses `erase-within` after about 50 days of normal load, and for good |
+
+## Whole sealed files, or the archive's own
+
+The plan was to put [sealed files](sealed-files.md) into the archive as they are, and to drop them from the nodes with one entry.
+
+| | Sealed files as they are | **The archive's own files, fed from the sealed ones** |
+|---|---|---|
+| An order that leaves | Costs nothing on the loop | Is read, deleted, and has its key moved |
+| A list of a year's orders | One file for each day, each with its own index and filter in the store, unless those are merged too | One merged index, as before |
+| A row that was changed after it was sealed | The file has the old version, and the new one leaves days later. Readers must merge by version | As before |
+| Earlier archives | Both formats for good, and with them two of each path for lost files, second copies, moves, erasures and the search after a restore | Unchanged |
+
+We kept the archive's format, and removed the costs that grew. So the sweep and its five walkers are still there, and an order still costs CPU as it leaves. That cost does not grow with history, and falls outside sales.
+
+## The sweep for old orders
+
+- It reads within the span of times that are due, so it opens no younger sealed file. If a wrong clock has dated any order in the future, it reads everything, since such an order is due by its key's age.
+- Its reads, those of the release and those of the keys' expiry are fetched off the loop, as a shopper's are.
+- The last release of each batch stores where the sweep goes on, and the last batch when it ended. A sweep that archives nothing writes nothing, so an idle shard stays idle.
+- It waits half a second between steps while the loop has no headroom, unless a disk is filling.
+- It runs at least daily, where it ran every 56 hours. The nodes then hold at most eight days, and not 9.3.
+
+## The sweep for erased data
+
+An index names no outdated copy, and no file that a crash has left or that somebody has put back. That is why the sweep read everything.
+
+| Option | Verdict |
+|---|---|
+| Read only the files that the index names, and leave the rest to the weekly check | A file that is put back would keep erased data for a week, against a promise of a day |
+| Remember in memory which files were clean | Each restart reads the whole archive again |
+| Mark a file clean, and clear the mark when a sweep finds a new erasure in its range | A file that is away during that sweep keeps its mark, and comes back with the data. `aFileThatWasAwayThroughoutAnErasuresSweep…` is that case |
+| **Store each file's range of customers, and the round in which it was last found clean. Store each erasure's round too** | Chosen. Nothing has to be cleared, so a sweep that misses a file harms no later one |
+
+A sweep still lists every file. It reads one only if the listing shows another version than its summary, or if a customer in its range was erased since. Names are checksums, so a summary stays true through moves, restores and splits.
+A file gets its summary when it is shelved. Those of earlier releases get theirs at their first reading.
+
+## What is left
+
+- An export of archived minutes walks the archive's whole index.
+- The listings, the weekly check and the list of slices grow with the archive. The first two rest so as to keep to a small share of a core, and so take longer instead.
