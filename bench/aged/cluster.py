@@ -38,9 +38,10 @@ class Cluster:
         self.launcher = os.environ.get("LAUNCHER", str(TOOLS))
         self.started: dict[int, subprocess.Popen[bytes]] = {}
 
-    def run(self, *words: object) -> str:
+    def run(self, *words: object, timeout: float | None = None) -> str:
         launcher = TOOLS if words[0] in ("load", "verify") else self.launcher
-        done = subprocess.run([launcher, *map(str, words), "--dir", self.folder], capture_output=True, text=True, check=False)
+        command = [launcher, *map(str, words), "--dir", self.folder]
+        done = subprocess.run(command, capture_output=True, text=True, check=False, timeout=timeout)
         if done.returncode != 0:
             raise RuntimeError(f"{words[0]} exited with {done.returncode}: {done.stdout[-3000:]}{done.stderr[-2000:]}")
         return done.stdout
@@ -85,7 +86,7 @@ class Cluster:
         ]
 
     def pid(self, node: int) -> int:
-        return self.started[node].pid if node in self.started else self.nodes()[node]["pid"]
+        return self.nodes()[node]["pid"]
 
     def stop(self, node: int, how: signal.Signals = signal.SIGTERM) -> None:
         pid = self.pid(node)
@@ -103,6 +104,9 @@ class Cluster:
             self.started[node] = subprocess.Popen(
                 (["taskset", "-c", cores[node]] if cores else []) + command, stdout=log, stderr=log, start_new_session=True
             )
+        file = self.file()
+        file["nodes"][node]["pid"] = self.started[node].pid
+        (self.folder / "cluster.json").write_text(json.dumps(file))
         return wait_for(lambda: self.text("/readyz", node) is not None)
 
     def stores(self, node: int) -> Path:
@@ -119,7 +123,7 @@ class Cluster:
                     pass
 
     def usage(self) -> Counter[tuple[str, str]]:
-        """Of all nodes, by the first word of each thread's name and by "all": CPU, read calls, and bytes from the disk and written."""
+        """Of all nodes, by the first word of each thread's name and by "all": CPU, read calls, and bytes read, from the disk and written."""
         sums: Counter[tuple[str, str]] = Counter()
         for node in range(len(self.nodes())):
             for task in Path(f"/proc/{self.pid(node)}/task").iterdir():
@@ -132,6 +136,7 @@ class Cluster:
                 for who in (name, "all"):
                     sums[who, "micros"] += nanos // 1000
                     sums[who, "reads"] += int(io["syscr"])
+                    sums[who, "read"] += int(io["rchar"])
                     sums[who, "from_disk"] += int(io["read_bytes"])
                     sums[who, "written"] += int(io["wchar"])
         return sums

@@ -4,10 +4,12 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -16,31 +18,32 @@ from cluster import Cluster, size_of, wait_for
 
 Figures = dict[str, object]
 MIB = 1 << 20
+EXPORT_PATIENCE_SECONDS = 30
 
 
 def start(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
-    """Restarts the last node three times, with a cold page cache."""
-    node, times = len(cluster.nodes()) - 1, []
-    for _ in range(3):
+    """Restarts each node in turn, with a cold page cache."""
+    times = []
+    for node in range(len(cluster.nodes())):
         cluster.stop(node)
         cluster.evict()
         times.append(round(cluster.start(node), 1))
-    return {"seconds": times, "resident_mib": cluster.resident_mib()}
+    return {"seconds": times}
 
 
 def sale(cluster: Cluster, rate: int, seconds: int) -> Figures:
-    """The nodes' CPU for an order of `flash`, after a warm-up of the same length."""
-    cluster.load(rate, seconds)
+    """The nodes' CPU for an order of `flash`, after a warm-up at half the rate."""
+    cluster.load(rate // 2, seconds)
     before = cluster.usage()
     result = cluster.load(rate, seconds)
     spent = cluster.usage() - before
     return {
         "cpu_us": spent["all", "micros"] // result["accepted"],
         "loop_us": spent["loop", "micros"] // result["accepted"],
-        "p99_ms": {kind: times["p99_ms"] for kind, times in result["latency"].items() if times},
-        "refused_or_unknown": result["offered"] - result["accepted"],
-        "index_mib": [int(held) // MIB for held in cluster.metric("larkspur_index_cache_bytes")],
-        "resident_mib": cluster.resident_mib(),
+        "p99_ms": {kind: result["latency"][kind]["p99_ms"] for kind in ("accept", "read", "list")},
+        "not_accepted": result["offered"] - result["accepted"],
+        "index_mib": int(max(cluster.metric("larkspur_index_cache_bytes"))) // MIB,
+        "resident_mib": max(cluster.resident_mib()),
     }
 
 
@@ -73,16 +76,16 @@ def reads(cluster: Cluster, rate: int, seconds: int) -> Figures:
         for _ in range(pages):
             cluster.text(f"/v1/customers/customer-{random.randint(1, count)}/orders?limit=20")
 
-    lists(5000)
+    lists(2000)
     by_orders: Counter[tuple[str, str]] = Counter()
     by_lists: Counter[tuple[str, str]] = Counter()
     with cold(cluster, by_orders):
         orders = cluster.load(rate, seconds, "plain")["accepted"]
     with cold(cluster, by_lists):
-        lists(2000)
+        lists(1000)
     return {
         "an_order": round(by_orders["reads", "reads"] / orders, 3),
-        "a_page": round(by_lists["reads", "reads"] / 2000, 1),
+        "a_page": round(by_lists["reads", "reads"] / 1000, 1),
         "loop_kib_from_disk": (by_orders + by_lists)["loop", "from_disk"] >> 10,
     }
 
@@ -90,9 +93,12 @@ def reads(cluster: Cluster, rate: int, seconds: int) -> Figures:
 def export(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
     cluster.evict()
     before = cluster.usage()
-    figures = old_orders.check_minute(cluster)
+    try:
+        figures = old_orders.check_minute(cluster, EXPORT_PATIENCE_SECONDS)
+    except subprocess.TimeoutExpired:
+        return {"seconds": f"over {EXPORT_PATIENCE_SECONDS}"}
     spent = cluster.usage() - before
-    return {**figures, "loop_cpu_s": spent["loop", "micros"] / 1e6, "loop_kib_from_disk": spent["loop", "from_disk"] >> 10}
+    return {**figures, "loop_cpu_s": round(spent["loop", "micros"] / 1e6, 1), "loop_kib_from_disk": spent["loop", "from_disk"] >> 10}
 
 
 def rejoin(cluster: Cluster, node: int) -> Figures:
@@ -122,35 +128,94 @@ def rebuild(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
     return rejoin(cluster, node)
 
 
-def archive(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
-    """Archives the oldest day, and restarts the first node half-way."""
+def archive(cluster: Cluster, _rate: int, seconds: int) -> Figures:
+    """Has the oldest day archived, watches that for a while, and restarts the first node. The sweep goes on afterwards."""
     place = cluster.folder / "archive"
     place.mkdir(mode=0o700, exist_ok=True)
     age_minutes = int(time.time() // 60) - old_orders.minutes(cluster)[24 * 60][0] // 60_000
-    due = sum(count for _, count, _ in old_orders.minutes(cluster)[: 24 * 60])
-    began, before = time.monotonic(), cluster.usage()
     cluster.run("settings", f"archive={place}", f"archive-after={age_minutes}m", "archive-keeps-copies=true")
 
     def archived() -> int:
         return int(sum(cluster.metric("larkspur_archive_orders_total")))
 
-    wait_for(lambda: archived() >= due // 2, 3600)
-    half, seconds, spent = archived(), time.monotonic() - began, cluster.usage() - before
-    first = int(cluster.metric("larkspur_archive_orders_total")[0])
+    cluster.evict()
+    wait_for(archived)
+    first, before = archived(), cluster.usage()
+    time.sleep(seconds)
+    orders, spent = archived() - first, cluster.usage() - before
     cluster.stop(0)
     cluster.start(0)
-    resumed = wait_for(lambda: archived() + first > half + 1000, 3600)
-    wait_for(lambda: archived() + first >= 0.98 * due, 3600)
+    others = archived()
     return {
-        "orders_a_second": round(half / seconds),
-        "cpu_us": spent["all", "micros"] // half,
-        "loop_us": spent["loop", "micros"] // half,
-        "loop_bytes_from_disk": spent["loop", "from_disk"] // half,
-        "seconds_until_resumed": round(resumed, 1),
-        "archive_bytes_an_order": size_of(place) // due,
+        "orders_a_second": orders // seconds,
+        "cpu_us": spent["all", "micros"] // orders,
+        "loop_us": spent["loop", "micros"] // orders,
+        "loop_bytes_from_disk": spent["loop", "from_disk"] // orders,
+        "seconds_until_resumed": round(wait_for(lambda: archived() > others), 1),
     }
 
 
+def erase(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
+    """Erases one customer with `erase-within=2m`, and counts what the nodes read and write until the archive has been swept."""
+    logs = [Path(node["log"]) for node in cluster.nodes()]
+
+    def sweeps() -> int:
+        return sum(log.read_text().count("Swept the archive") for log in logs)
+
+    customer = random.choice(sorted(old_orders.sample(cluster)))
+    cluster.run("settings", "archive-after=1000h", "erase-within=2m")
+    earlier, before, began = sweeps(), cluster.usage(), time.monotonic()
+    cluster.ask(f"/v1/customers/{customer}/erase", {})
+    answered = time.monotonic() - began
+    wait_for(lambda: sweeps() > earlier)
+    spent = cluster.usage() - before
+    cluster.run("settings", "erase-within=24h")
+    return {
+        "seconds_until_202": round(answered, 1),
+        "archive_mib": size_of(cluster.folder / "archive") // MIB,
+        "archive_read_mib": spent["archive", "read"] // MIB,
+        "all_written_mib": spent["all", "written"] // MIB,
+    }
+
+
+def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:
+    """Turns the backup on, and counts one copy of what its bases store during a load. There is a base a minute."""
+    place = cluster.folder / "backup"
+    place.mkdir(mode=0o700)
+    parts: dict[Path, int] = {}
+
+    def stored() -> int:
+        parts.update({part: part.stat().st_size for part in place.glob("*/*/*/bases/*/part-*.copy") if part not in parts})
+        return sum(parts.values())
+
+    cluster.run("settings", f"backup={place}", "backup-keep=1m")
+    wait_for(lambda: all(node["backup"]["store"] and not node["backup"]["groups_without_base"] for node in cluster.ask("/v1/cluster")["nodes"]))
+    first, rows = stored(), size_of(cluster.stores(0))
+    with ThreadPoolExecutor() as threads:
+        load = threads.submit(cluster.load, rate, seconds, "plain")
+        wait_for(lambda: stored() and load.done(), 3600)
+    return {
+        "orders": load.result()["accepted"],
+        "first_base_mib": first // MIB,
+        "later_bases": len({part.parent for part in parts}) - len(list(cluster.stores(0).glob("orders-*"))),
+        "later_bases_mib": (stored() - first) // MIB,
+        "new_rows_mib": (size_of(cluster.stores(0)) - rows) // MIB,
+    }
+
+
+def restore(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
+    """Restores the backup that the measure `backup` has made."""
+    cluster.run("down")
+    for node in cluster.nodes():
+        shutil.rmtree(node["data_dir"])
+    figures: Figures = {}
+    for step in (["restore", f"--from={cluster.folder / 'backup'}"], ["up"], ["recover", "--replay"]):
+        began = time.monotonic()
+        cluster.run(*step)
+        figures[f"{step[0]}_seconds"] = round(time.monotonic() - began, 1)
+    return {**figures, "rows_mib": size_of(cluster.stores(0)) // MIB}
+
+
 ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
-    each.__name__: each for each in (start, sale, reads, export, away, rebuild, archive)
+    each.__name__: each for each in (start, sale, reads, export, away, rebuild, archive, erase, backup, restore)
 }

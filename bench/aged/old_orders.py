@@ -91,11 +91,12 @@ def sample(cluster: Cluster) -> dict[str, dict[str, Expected]]:
     return orders
 
 
-def check_minute(cluster: Cluster) -> dict[str, float]:
+def check_minute(cluster: Cluster, patience: float | None = None) -> dict[str, float]:
     """Exports one minute, and compares its count and the sum of its totals."""
     start, count, total = random.choice(minutes(cluster))
     began = time.monotonic()
-    text = cluster.run("export", f"--accepted-from={iso(start)}", f"--accepted-before={iso(start + 60_000)}")
+    span = [f"--accepted-from={iso(start)}", f"--accepted-before={iso(start + 60_000)}"]
+    text = cluster.run("export", *span, timeout=patience)
     seconds = time.monotonic() - began
     orders = {order["id"]: order["total"] for order in map(json.loads, text.splitlines())}
     if (len(text.splitlines()), len(orders), sum(orders.values())) != (count, count, total):

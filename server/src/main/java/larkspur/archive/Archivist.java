@@ -200,9 +200,7 @@ final class Archivist {
         }
 
         boolean isDue() {
-            return !next.isEmpty()
-                    || !complete
-                    || loop.nanoTime() - beganNanos >= periodNanos();
+            return !next.isEmpty() || !complete || loop.nanoTime() - beganNanos >= periodNanos();
         }
 
         long periodNanos() {
@@ -319,7 +317,11 @@ final class Archivist {
                                 .setArchive(home.idFor(first.getArchive()))
                                 .setEdition(first.getEdition())
                                 .addAllSlices(slices)
-                                .setSummary(Summaries.of(begun.file().name(), begun.file().name(), copies.getFirst().getKey(), copies.getLast().getKey()))
+                                .setSummary(Summaries.of(
+                                        begun.file().name(),
+                                        begun.file().name(),
+                                        copies.getFirst().getKey(),
+                                        copies.getLast().getKey()))
                                 .setNewestStamp(copies.stream()
                                         .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
                                         .max()

@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -102,19 +102,27 @@ final class ErasureSweeper {
         Summaries summaries = new Summaries();
         all.forEach(erasure -> summaries.add(erasure, due.getRound() - 1));
         Runnable start = () -> new Run(shard, home, due, all, summaries).start();
-        Runnable readSummaries = () -> readPages(shard, ByteString.EMPTY, ArchiveRequest.Builder::setListSummaries, start, result -> {
-            summaries.add(result.getSummaries().getSummariesList());
-            return result.getSummaries().getNext();
-        });
+        Runnable readSummaries =
+                () -> readPages(shard, ByteString.EMPTY, ArchiveRequest.Builder::setListSummaries, start, result -> {
+                    summaries.add(result.getSummaries().getSummariesList());
+                    return result.getSummaries().getNext();
+                });
         if (!due.getRemembers()) {
             start.run();
             return;
         }
-        readPages(shard, ByteString.EMPTY, ArchiveRequest.Builder::setListErasures, due.getSummarizes() ? readSummaries : start, result -> {
-            all.addAll(result.getErasures().getErasuresList());
-            result.getErasures().getErasuresList().forEach(erasure -> summaries.add(erasure, erasure.getAfterRound()));
-            return result.getErasures().getNext();
-        });
+        readPages(
+                shard,
+                ByteString.EMPTY,
+                ArchiveRequest.Builder::setListErasures,
+                due.getSummarizes() ? readSummaries : start,
+                result -> {
+                    all.addAll(result.getErasures().getErasuresList());
+                    result.getErasures()
+                            .getErasuresList()
+                            .forEach(erasure -> summaries.add(erasure, erasure.getAfterRound()));
+                    return result.getErasures().getNext();
+                });
     }
 
     /** @param take returns where the list goes on, which is empty at its end */

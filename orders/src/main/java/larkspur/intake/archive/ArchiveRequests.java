@@ -87,7 +87,8 @@ public final class ArchiveRequests {
                     case LIST_BATCHES -> result.setBatches(Provenance.batches(tx, archiveRequest.getListBatches()));
                     case LIST_ERASURES ->
                         result.setErasures(ErasureQueue.remembered(tx, archiveRequest.getListErasures()));
-                    case LIST_SUMMARIES -> result.setSummaries(FileSummaries.page(tx, archiveRequest.getListSummaries()));
+                    case LIST_SUMMARIES ->
+                        result.setSummaries(FileSummaries.page(tx, archiveRequest.getListSummaries()));
                     case RESTORE -> result.setDone(ArchivedOrderEvents.restore(tx, archiveRequest.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });

@@ -33,7 +33,10 @@ public final class ErasureQueue {
             Tables.ERASED_CUSTOMERS.put(
                     tx,
                     customer,
-                    Erasure.newBuilder().setNewestOrder(newest.key()).setAfterRound(bounds(tx).getRound()).build());
+                    Erasure.newBuilder()
+                            .setNewestOrder(newest.key())
+                            .setAfterRound(bounds(tx).getRound())
+                            .build());
             UnsentMetadata.noteErasure(tx);
         }
         enqueue(tx, newest);
@@ -102,7 +105,10 @@ public final class ErasureQueue {
     static Sweep.Builder answer(Transaction tx, SweepProgress progress) {
         ErasureBounds before = bounds(tx);
         ErasureBounds.Builder bounds = before.toBuilder();
-        Sweep.Builder sweep = Sweep.newBuilder().setTimeline(tx.timeline()).setRemembers(true).setSummarizes(FileSummaries.areKept(tx));
+        Sweep.Builder sweep = Sweep.newBuilder()
+                .setTimeline(tx.timeline())
+                .setRemembers(true)
+                .setSummarizes(FileSummaries.areKept(tx));
         if (progress.getRound() > 0) {
             takeReport(tx, bounds, progress);
         } else if (!LostOrders.awaitSearch(tx)) {

@@ -19,7 +19,8 @@ final class FileSummaries {
 
     static void keep(Transaction tx, FileSummary summary) {
         if (areKept(tx)) {
-            Tables.FILE_SUMMARIES.put(tx, summary.getFile(), summary.toBuilder().clearFile().build());
+            Tables.FILE_SUMMARIES.put(
+                    tx, summary.getFile(), summary.toBuilder().clearFile().build());
         }
     }
 

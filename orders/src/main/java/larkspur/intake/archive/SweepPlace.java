@@ -37,8 +37,10 @@ final class SweepPlace {
     /** @param next empty if the sweep has ended */
     static void note(Transaction tx, ByteString next) {
         if (Feature.ARCHIVE_BOOKMARKS.isOnAt(tx.clusterVersion())) {
-            Catalog.Builder catalog = Tables.CATALOG.get(tx).toBuilder().setSweepFrom(next).clearSweptElapsedMillis();
-            Tables.CATALOG.set(tx, (next.isEmpty() ? catalog.setSweptElapsedMillis(tx.elapsedMillis()) : catalog).build());
+            Catalog.Builder catalog =
+                    Tables.CATALOG.get(tx).toBuilder().setSweepFrom(next).clearSweptElapsedMillis();
+            Tables.CATALOG.set(
+                    tx, (next.isEmpty() ? catalog.setSweptElapsedMillis(tx.elapsedMillis()) : catalog).build());
         }
     }
 

@@ -142,7 +142,8 @@ public final class Tables {
             new Table<>('y', IndexOrigin.getDefaultInstance()).inSection('o');
 
     /** By the name of a file of orders. From cluster version 6. */
-    public static final Table<FileSummary> FILE_SUMMARIES = new Table<>('y', FileSummary.getDefaultInstance()).inSection('s');
+    public static final Table<FileSummary> FILE_SUMMARIES =
+            new Table<>('y', FileSummary.getDefaultInstance()).inSection('s');
 
     /** By order. */
     public static final Table<CopyNote> COPY_NOTES = new Table<>('y', CopyNote.getDefaultInstance()).inSection('c');

@@ -14,12 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -532,7 +531,11 @@ class ErasureTest {
                 Set<String> before = filesOfOrders(shop);
                 place(shop, customer, 2);
                 awaitArchived(shop);
-                filesOf.put(customer, filesOfOrders(shop).stream().filter(not(before::contains)).collect(toSet()));
+                filesOf.put(
+                        customer,
+                        filesOfOrders(shop).stream()
+                                .filter(not(before::contains))
+                                .collect(toSet()));
             }
             shop.idle(WITHIN_SECONDS);
             Set<String> read = new HashSet<>();

@@ -28,7 +28,9 @@ class SweepPlaceTest {
             shop.cutPower(() -> shop.idle(15));
             shop.idle(20);
 
-            assertThat(ordersOnNodes(shop)).as("of the second lot, those that it had passed").isBetween(1, LOT - 1);
+            assertThat(ordersOnNodes(shop))
+                    .as("of the second lot, those that it had passed")
+                    .isBetween(1, LOT - 1);
         });
     }
 
