@@ -15,30 +15,30 @@ class Scenario:
 SCENARIOS = {
     "outage": Scenario(
         "Payment is down for 90 s.",
-        "0:rate=6250 20:payment=down 110:payment=up 215:end"),
+        "0:rate=6250 12:payment=down 102:payment=up 197:end"),
     "sick": Scenario(
         "One node is frozen, slow, killed and rebuilt, and then another is killed while it warms up.",
-        "0:rate=6250 20:freeze=0 26:thaw=0 36:disk=80 46:disk=0 54:kill=1 58:wipe=1 58:start=1 "
-        "110:kill=2 110:start=2 117:kill=0 135:end"),
+        "0:rate=6250 14:freeze=0 18:thaw=0 26:disk=80 34:disk=0 40:kill=1 43:wipe=1 43:start=1 "
+        "88:kill=2 88:start=2 94:kill=0 112:end"),
     "overload": Scenario(
         "Each node shares its core with a busy process, and is offered far more than it can take.",
-        "0:rate=6250 20:hog=0,1,2 25:rate=16000 45:rate=36000 65:rate=5000 80:end",
+        "0:rate=6250 15:hog=0,1,2 20:rate=18000 40:rate=40000 60:rate=5000 72:end",
         load_cores=6),
     "cold": Scenario(
         "New nodes go from idle to the peak in one second, and then all are killed.",
-        "0:rate=10 3:rate=6250 33:kill=0,1,2 33:start=0,1,2 83:end"),
+        "0:rate=10 3:rate=6250 23:mark 25:kill=0,1,2 25:start=0,1,2 70:end"),
     "hot": Scenario(
         "58% of the orders go to one shard, on nodes that lose a third of their cores at random.",
-        "0:rate=3000 15:steal=33 15:rate=9000 55:end",
+        "0:rate=3000 10:steal=33 10:rate=9000 40:end",
         hot_share=0.5),
     "polls": Scenario(
         "Each order is read 30 times.",
-        "0:rate=1000 10:rate=4000 45:end",
+        "0:rate=1000 5:rate=4000 35:end",
         load_cores=5,
         reads_per_order=30),
     "nginx": Scenario(
         "The load goes through nginx, with TLS and no routing map, and all nodes stall for a second.",
-        "0:rate=1000 10:rate=3000 30:freeze=0,1,2 31:thaw=0,1,2 50:end",
+        "0:rate=1000 8:rate=3000 22:freeze=0,1,2 23:thaw=0,1,2 38:end",
         load_cores=5,
         nginx=True),
 }

@@ -13,6 +13,14 @@
       <directoryMode>0755</directoryMode>
     </fileSet>
     <fileSet>
+      <directory>target/larkspur</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>node-*.aot</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -55,6 +55,9 @@ final class NodeProcess {
     /** Orders that a late loop takes all the same: about a tenth of what one core can. */
     private static final int FLOOR_PER_SECOND = 300;
 
+    /** What a node that starts from its cache takes before it has learned how much fits: a little more than its part of a sale. */
+    private static final int CACHED_PER_SECOND = 2500;
+
     /** With the time that the process takes to end, that is within the promised 8 s. */
     private static final Duration LONGEST_STOP = Duration.ofSeconds(7);
 
@@ -148,7 +151,11 @@ final class NodeProcess {
                 finishWarmUp(loop, running, warmUp, clusterWorks);
             }
             LOG.info("Started {}", settings);
+            ThreadPriorities.putOptimizerLast();
             ThreadPriorities.start();
+            if (warmUp.claimsAhead()) {
+                AotCache.makeWhenIdle(() -> loop.call(() -> loop.load().busyShare()));
+            }
             StolenTime.reportTo(loop);
             if (admission.isPresent()) {
                 admission
@@ -173,6 +180,10 @@ final class NodeProcess {
                 running.opening.startCold(running.node::isLedAsPlanned, settled::countDown);
             }
         });
+        if (!clusterWorks && AotCache.isInUse()) {
+            // The core is mostly idle while the nodes find each other and check their leases.
+            warmUp.rehearse(running.disk, () -> !loop.call(running.opening::isOpen));
+        }
         settled.await();
         warmUp.finish(running.disk, () -> loop.call(running.opening::isInDemand));
         loop.call(() -> {
@@ -266,7 +277,7 @@ final class NodeProcess {
         AtomicBoolean warmingUp = new AtomicBoolean();
         Opening opening = new Opening(loop, node::replicas, pace::requests, () -> {
             if (warmingUp.get()) {
-                node.requests().expectColdCode();
+                node.requests().expectColdCode(AotCache.isInUse() ? CACHED_PER_SECOND : 0);
             }
             server.set(listen(settings, security, loop, joinEndpoint, node));
         });

@@ -33,7 +33,7 @@ final class Opening {
 
     /** What the node's replicas can do for a caller. */
     enum Replicas {
-        /** Some are behind or have no leader, or the keys are not known. */
+        /** Some are behind, have no leader or are checking their lease, or the keys are not known. */
         STARTING,
         /** Some are at their start gates. */
         AWAITING_PEERS,
@@ -118,9 +118,13 @@ final class Opening {
         }
     }
 
-    /** Whether callers need the CPU that a rehearsal would take. */
+    boolean isOpen() {
+        return open;
+    }
+
+    /** Whether callers need the CPU that a rehearsal would take. A node that leads nothing only passes their requests on. */
     boolean isInDemand() {
         long seconds = 1 + Duration.ofNanos(loop.nanoTime() - openedNanos).toSeconds();
-        return open && requests.getAsLong() > MOST_REQUESTS_A_SECOND * seconds;
+        return open && requests.getAsLong() > MOST_REQUESTS_A_SECOND * seconds && replicas.get() == Replicas.LEADING;
     }
 }

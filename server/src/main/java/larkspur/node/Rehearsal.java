@@ -33,9 +33,11 @@ import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
+import larkspur.transport.Exchange;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
+import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
@@ -55,7 +57,7 @@ final class Rehearsal {
     private static final int NODES = 3;
     private static final int REGIONS = 2;
     private static final int SHOPPERS = 300;
-    private static final int ENOUGH_ORDERS = 30_000;
+    private static final int BACKLOG_LIMIT = 30_000;
 
     /** The compiler leaves out what it has not seen, and a real hand-over would then have it start again on a busy node. */
     private static final Duration TERM = Duration.ofSeconds(3);
@@ -67,6 +69,24 @@ final class Rehearsal {
 
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+    /** Long enough for the gates to count the providers as down. */
+    private static final Duration OUTAGE = Duration.ofSeconds(5);
+
+    /** How many orders a rehearsal takes, and what for. */
+    enum Kind {
+        /** The compiler has its profiles from the {@link AotCache}, and needs only to see which code is hot. */
+        BRIEF(2000),
+        FULL(30_000),
+        /** For that cache. It also has an outage and an overload, so that neither sends a real node back to the interpreter. */
+        TRAINING(40_000);
+
+        final int orders;
+
+        Kind(int orders) {
+            this.orders = orders;
+        }
+    }
+
     private final NettyLoop loop = new NettyLoop("rehearsal", new Pace());
     private final RandomGenerator random = new SplittableRandom();
     private final String secret = UUID.randomUUID().toString();
@@ -74,14 +94,20 @@ final class Rehearsal {
     private final List<PeerNetwork> networks = new ArrayList<>();
     private final List<DiskStores> folders = new ArrayList<>();
 
-    private Rehearsal() {}
+    private final List<Node> running = new ArrayList<>();
+    private final Kind kind;
+    private boolean providersAreDown;
+
+    private Rehearsal(Kind kind) {
+        this.kind = kind;
+    }
 
     /** Returns how many orders were confirmed, once that is enough, the time is up or the disk has no more room. */
-    static int run(Disk disk, Path dataDir, Duration longest, BooleanSupplier hasRoom) throws InterruptedException {
+    static int run(Disk disk, Path dataDir, Duration longest, Kind kind, BooleanSupplier hasRoom) throws InterruptedException {
         long endNanos = System.nanoTime() + longest.toNanos();
         LOG.info("Warming up, for {} s at most", longest.toSeconds());
         disk.delete(FOLDER);
-        int confirmed = new Rehearsal()
+        int confirmed = new Rehearsal(kind)
                 .play(dataDir.resolve(FOLDER), () -> System.nanoTime() - endNanos < 0 && hasRoom.getAsBoolean());
         disk.delete(FOLDER);
         LOG.info("Warmed up on {} made-up orders", confirmed);
@@ -91,7 +117,7 @@ final class Rehearsal {
     private int play(Path folder, BooleanSupplier goOn) throws InterruptedException {
         try (loop) {
             loop.call(() -> start(folder));
-            while (goOn.getAsBoolean() && loop.call(extras::confirmed) < ENOUGH_ORDERS) {
+            while (goOn.getAsBoolean() && loop.call(extras::confirmed) < kind.orders) {
                 Thread.sleep(LOOK);
             }
             networks.forEach(PeerNetwork::close);
@@ -104,7 +130,10 @@ final class Rehearsal {
     private List<HttpClient> start(Path folder) {
         // The log shows only errors from this thread.
         MDC.put("phase", "rehearsal");
-        URI providers = serve(extras::provide);
+        if (kind == Kind.BRIEF) {
+            ThreadPriorities.putOwnThreadLast();
+        }
+        URI providers = serve(this::provide);
         List<URI> labels = IntStream.range(0, NODES)
                 .mapToObj(node -> URI.create("http://rehearsal-" + node + ".invalid:1"))
                 .toList();
@@ -119,7 +148,7 @@ final class Rehearsal {
                 Collections.nCopies(REGIONS, providers),
                 Collections.nCopies(REGIONS, providers),
                 new Keys(List.of(WarmUpTraffic.KEY), List.of(UUID.randomUUID().toString()), List.of()),
-                ENOUGH_ORDERS,
+                BACKLOG_LIMIT,
                 hour,
                 hour,
                 hour,
@@ -144,7 +173,31 @@ final class Rehearsal {
             loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(nodes));
         }
         loop.schedule(TERM, () -> passLeadTo(1));
+        if (kind == Kind.TRAINING) {
+            awaitTroubles();
+        }
         return nodes;
+    }
+
+    private void provide(Exchange exchange) {
+        if (providersAreDown) {
+            exchange.respond(HttpResponse.of(503, "text/plain", new byte[0]));
+        } else {
+            extras.provide(exchange);
+        }
+    }
+
+    /** They come early, while the code still collects profiles. */
+    private void awaitTroubles() {
+        if (extras.confirmed() < SHOPPERS) {
+            loop.schedule(LOOK, this::awaitTroubles);
+            return;
+        }
+        providersAreDown = true;
+        loop.schedule(OUTAGE, () -> {
+            providersAreDown = false;
+            running.forEach(node -> node.requests().expectColdCode(0));
+        });
     }
 
     private void passLeadTo(int leader) {
@@ -168,10 +221,11 @@ final class Rehearsal {
                 stores.stores(),
                 stores.disk(),
                 (_, url, _) -> new ProviderConnector.Connection(client(url)),
-                new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
+                new LoadSignals(kind == Kind.TRAINING ? SHOPPERS : Integer.MAX_VALUE, () -> false, () -> false),
                 Archive.Setup.real(StoreAddress::open),
                 KafkaSink::new,
                 Backup.Setup.real(StoreAddress::open));
+        running.add(node);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         return new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);

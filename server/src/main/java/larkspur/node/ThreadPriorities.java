@@ -24,9 +24,13 @@ import java.util.regex.Pattern;
 final class ThreadPriorities {
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final int PRIO_PROCESS = 0;
+    private static final int OWN_THREAD = 0;
 
     /** At the lowest priority, beside a busy process, a thread could starve while it held a lock that the loop needed. */
     private static final int NICE = 10;
+
+    /** A quarter of the core is enough to keep a compiler that has its profiles supplied with work. */
+    private static final int REHEARSAL_NICE = 5;
 
     private static final Duration PERIOD = Duration.ofSeconds(5);
     private static final Pattern LOOP = Pattern.compile("loop.*");
@@ -55,13 +59,32 @@ final class ThreadPriorities {
                 .scheduleWithFixedDelay(new ThreadPriorities()::lower, 0, PERIOD.toSeconds(), TimeUnit.SECONDS);
     }
 
+    /**
+     * Has the optimizing compiler give way to the loop from now on, if the JVM has its cache. With the profiles in that, the first
+     * compiler's code collects none of its own, and is fast enough for a sale. Without them the loop would stay slow.
+     */
+    static void putOptimizerLast() {
+        if (AotCache.isInUse()) {
+            tasks().stream().filter(task -> task.name.startsWith("C2 Compiler")).forEach(task -> set(task.id, NICE));
+        }
+    }
+
+    /** Has the calling thread, and those that it starts, give way to the node's loop and the compilers. */
+    static void putOwnThreadLast() {
+        if (THREADS.toFile().exists()) {
+            set(OWN_THREAD, REHEARSAL_NICE);
+        }
+    }
+
     void lower() {
-        for (Task task : background(tasks())) {
-            try {
-                int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, task.id, NICE);
-            } catch (Throwable e) {
-                throw new AssertionError("setpriority throws nothing", e);
-            }
+        background(tasks()).forEach(task -> set(task.id, NICE));
+    }
+
+    private static void set(int thread, int nice) {
+        try {
+            int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, nice);
+        } catch (Throwable e) {
+            throw new AssertionError("setpriority throws nothing", e);
         }
     }
 

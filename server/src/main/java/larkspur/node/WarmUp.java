@@ -21,6 +21,8 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left, boolean claimsAhead) {
     /** More than a rehearsal writes between two measurements of the folder. */
     private static final long REHEARSAL_MARGIN_BYTES = 32 << 20;
 
+    private static final Duration LONGEST_TRAINING = Duration.ofMinutes(15);
+
     /**
      * Does all that must come before the node's start.
      *
@@ -46,18 +48,33 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left, boolean claimsAhead) {
         }
     }
 
+    /** Rehearses at length, with a sale's troubles, while the JVM records what its cache is to hold. */
+    static void train(Path dataDir) throws InterruptedException {
+        try (FileDisk disk = new FileDisk(dataDir)) {
+            int confirmed = Rehearsal.run(disk, dataDir, LONGEST_TRAINING, Rehearsal.Kind.TRAINING, () -> true);
+            if (confirmed < Rehearsal.Kind.TRAINING.orders) {
+                throw new IllegalStateException("Only " + confirmed + " orders were rehearsed");
+            }
+        }
+    }
+
     boolean isPending() {
         return left.isPositive();
     }
 
     /** Blocks for the time that is left at most, or until callers need the CPU. */
     void finish(Disk disk, BooleanSupplier inDemand) throws InterruptedException {
-        BooleanSupplier mayGoOn = () -> hasRoom() && !inDemand.getAsBoolean();
+        BooleanSupplier mayGoOn = () -> !inDemand.getAsBoolean();
+        if (isPending() && claimsAhead) {
+            HeapPages.populate(() -> hasRoom() && mayGoOn.getAsBoolean());
+        }
+        rehearse(disk, mayGoOn);
+    }
+
+    void rehearse(Disk disk, BooleanSupplier wanted) throws InterruptedException {
+        BooleanSupplier mayGoOn = () -> hasRoom() && wanted.getAsBoolean();
         if (isPending() && mayGoOn.getAsBoolean()) {
-            if (claimsAhead) {
-                HeapPages.populate(mayGoOn);
-            }
-            Rehearsal.run(disk, dataDir, left, mayGoOn);
+            Rehearsal.run(disk, dataDir, left, AotCache.isInUse() ? Rehearsal.Kind.BRIEF : Rehearsal.Kind.FULL, mayGoOn);
             room.measure();
         }
     }

@@ -21,7 +21,7 @@ class RehearsalTest {
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 
         try (FileDisk disk = new FileDisk(dataDir)) {
-            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), () -> true))
+            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), Rehearsal.Kind.FULL, () -> true))
                     .isPositive();
         }
 

@@ -82,10 +82,11 @@ public final class Admission {
     }
 
     /**
-     * Has the node begin at its floor, with no reserve. Code that is not yet compiled would need seconds for the orders that come before
+     * Has the node begin at this rate or its floor, with no reserve. Code that is not yet compiled would need seconds for the orders that come before
      * its saturation shows.
      */
-    public void expectColdCode() {
+    public void expectColdCode(int perSecond) {
+        limitPerSecond = perSecond;
         reserve = 0;
         inSpell = true;
         countedAt = loop.nanoTime();
@@ -170,10 +171,13 @@ public final class Admission {
         return PART_AT_ONCE * recentPerSecond + (1 - PART_AT_ONCE) * lastingPerSecond;
     }
 
-    /** It puts all of the load down to orders, so it nears the capacity from below. */
+    /** It puts all of the load down to orders, so it nears the capacity from below, and only a full loop shows that the limit is too high. */
     private void followWhatFits(double seconds) {
         double fits = costingPerSecond() / Math.max(LEAST_BUSY, load.busyShare());
-        double within = fits > limitPerSecond ? RISE_SECONDS : FALL_SECONDS;
-        limitPerSecond += (fits - limitPerSecond) * seconds / (within + seconds);
+        if (fits > limitPerSecond) {
+            limitPerSecond += (fits - limitPerSecond) * seconds / (RISE_SECONDS + seconds);
+        } else if (load.busyShare() > FULL) {
+            limitPerSecond += (fits - limitPerSecond) * seconds / (FALL_SECONDS + seconds);
+        }
     }
 }

@@ -115,6 +115,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         }
     }
 
+    boolean isAboutToServe(StoreId id) {
+        ServiceStore store = stores.apply(id);
+        return store != null && store.fence().isAboutToServe();
+    }
+
     /** Records a forwarded write, and returns whether this term has had it before. */
     boolean isRepeat(StoreId id, Question question) {
         ServiceStore store = stores.apply(id);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.transactions.NodeContext;
@@ -131,13 +132,19 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     /** See {@link Admission#expectColdCode}. */
-    public void expectColdCode() {
-        admission.expectColdCode();
+    public void expectColdCode(int perSecond) {
+        admission.expectColdCode(perSecond);
     }
 
     /** See {@link Admission#makesRoomFor}. */
     public boolean makesRoomFor(int bucket, int keyHash) {
         return admission.makesRoomFor(bucket, keyHash);
+    }
+
+    /** Whether this node leads a shard that could only hold requests for now, as it does while a cold start checks its lease. */
+    public boolean leadsAShardThatIsAboutToServe() {
+        return IntStream.range(0, router.shardMap().count())
+                .anyMatch(shard -> server.isAboutToServe(new StoreId(service.name(), shard)));
     }
 
     /** See {@link LoadMonitor#recentPause}. */

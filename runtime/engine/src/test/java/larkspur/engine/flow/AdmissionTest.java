@@ -68,7 +68,7 @@ class AdmissionTest {
 
     @Test
     void aColdNodeBeginsAtItsFloorAndSoonTakesAllThatItCan() {
-        admission.expectColdCode();
+        admission.expectColdCode(0);
         assertThat(offer(50, 100)).isBetween(75, 150);
 
         offer(4, 5000);

@@ -1,0 +1,41 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Works on a copy of the build, so that no other test meets its caches. */
+class AotCacheIT {
+    private static final Pattern CACHE = Pattern.compile("larkspur\\.cache = (.*)");
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aCacheThatIsDamagedOrForeignCostsOnlyTime() throws Exception {
+        Path built = Path.of(System.getProperty("larkspur.launcher"));
+        Path launcher = Files.copy(built, dir.resolve("larkspur"));
+        Files.createSymbolicLink(dir.resolve("lib"), built.resolveSibling("lib"));
+        Matcher named = CACHE.matcher(showSettings(launcher).err());
+        assertThat(named.find()).isTrue();
+
+        Files.writeString(Path.of(named.group(1)), "not a cache".repeat(1000));
+        Run run = showSettings(launcher);
+
+        assertThat(run.out()).startsWith("Usage: larkspur node");
+        assertThat(run.err()).contains("larkspur.cached = true").doesNotContain("sharing");
+    }
+
+    private static Run showSettings(Path launcher) throws IOException, InterruptedException {
+        ProcessBuilder command = Run.command().command(List.of(launcher.toString(), "node", "--help"));
+        command.environment().put("LARKSPUR_JAVA_OPTS", "-XshowSettings:properties");
+        return Run.of(command, "").succeeded();
+    }
+}
