@@ -11,6 +11,8 @@ RUN apt-get update \
 COPY larkspur /opt/larkspur/
 COPY lib /opt/larkspur/lib
 COPY deploy/container /opt/larkspur/deploy/container
+# The release's cache fits only the JDK that built it.
+RUN /opt/larkspur/larkspur train
 
 ENV PATH=/opt/larkspur:$PATH
 USER 900:900

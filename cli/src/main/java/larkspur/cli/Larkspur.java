@@ -48,6 +48,7 @@ import picocli.CommandLine.TypeConversionException;
             "",
             "Any option can also come from a variable (--data-dir is LARKSPUR_DATA_DIR) or from the --config file.",
             "`larkspur stripe-adapter` runs payment's adapter for Stripe. It reads no --config, and has its own --help.",
+            "`larkspur train` makes the cache with which a node starts quickly. Nodes also do that by themselves.",
             "In a checkout, `./larkspur test` runs the lint and every test."
         },
         synopsisSubcommandLabel = "COMMAND",

@@ -57,8 +57,8 @@ final class AotCache {
 
     /** A node needs about twice its heap. */
     private static boolean hasMemoryToTrain() {
-        long machineBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                .getTotalMemorySize();
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return machineBytes - 2 * Runtime.getRuntime().maxMemory() >= TRAINING_BYTES;
     }
 
@@ -67,7 +67,8 @@ final class AotCache {
         try (FileChannel turn = FileChannel.open(
                         cache.resolveSibling("training.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = turn.lock()) {
-            // Another node of this machine may have made it since. One that was there at this node's start does not fit.
+            // Another node of this machine may have made it since. One that was there at this node's start does not
+            // fit.
             long startedMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
             if (Files.exists(cache) && Files.getLastModifiedTime(cache).toMillis() > startedMillis) {
                 return;

@@ -103,7 +103,8 @@ final class Rehearsal {
     }
 
     /** Returns how many orders were confirmed, once that is enough, the time is up or the disk has no more room. */
-    static int run(Disk disk, Path dataDir, Duration longest, Kind kind, BooleanSupplier hasRoom) throws InterruptedException {
+    static int run(Disk disk, Path dataDir, Duration longest, Kind kind, BooleanSupplier hasRoom)
+            throws InterruptedException {
         long endNanos = System.nanoTime() + longest.toNanos();
         LOG.info("Warming up, for {} s at most", longest.toSeconds());
         disk.delete(FOLDER);

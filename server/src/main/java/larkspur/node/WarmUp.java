@@ -74,7 +74,8 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left, boolean claimsAhead) {
     void rehearse(Disk disk, BooleanSupplier wanted) throws InterruptedException {
         BooleanSupplier mayGoOn = () -> hasRoom() && wanted.getAsBoolean();
         if (isPending() && mayGoOn.getAsBoolean()) {
-            Rehearsal.run(disk, dataDir, left, AotCache.isInUse() ? Rehearsal.Kind.BRIEF : Rehearsal.Kind.FULL, mayGoOn);
+            Rehearsal.run(
+                    disk, dataDir, left, AotCache.isInUse() ? Rehearsal.Kind.BRIEF : Rehearsal.Kind.FULL, mayGoOn);
             room.measure();
         }
     }
