@@ -23,3 +23,16 @@ Every node derives the first map from the number of founders alone, and stored m
 | A second founding rule, by the hosts in `nodes` | A restore and every folder's layout would have to name the rule, and it can't know of `--machine` |
 | Refuse a list of founders in the wrong order | The operator would have to interleave 96 URLs, and leftover nodes break even that order |
 | **Found as before, and take no order until the empty groups have moved apart** | Chosen. The first settings already wait for the founders, and now for this too |
+
+## One command for a machine
+
+| Question | Chosen | Not taken |
+|---|---|---|
+| Which nodes are founders? | Each machine's first. The others join it, so the options file is the one that a single node had, and an existing cluster changes over by its unit alone | All of them. Founders are fixed for life, so every machine would need the same number of cores for good. The price is that a new or restored cluster first spreads its shards |
+| Where are the folders? | The first node keeps the data folder, and the others lie inside it. `init`, `migrate` and `restore` work as before | `node-0`, `node-1` and so on. Tidier, but every existing folder would have to be moved |
+| Who restarts a node? | The command. One unit then stops, starts and upgrades a machine, also without systemd | A systemd template for each node, which can't count cores or divide memory |
+| How is the disk divided? | Each node takes the disk for its share of both the size and the free room | A `disk-limit` of an equal share. A node that had the machine to itself would be over its limit at the changeover, and refuse orders |
+
+The nodes write straight to the command's output, and need nothing from it. If it is killed they go on, and the next one takes them over by their pid files.
+
+The first node kept losing the lock on its pid file. A start syncs every file in the folder, and closes it, which drops a POSIX lock. After that was mended, the pass that makes files private did the same, since Java opens a plain file to find that it can't be listed.

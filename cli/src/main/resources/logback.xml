@@ -2,6 +2,7 @@
 <configuration>
   <!-- One of the two appenders is always unused, of which Logback would warn at every start. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <contextName>process-${larkspur.machine.place:-0}</contextName>
   <turboFilter class="ch.qos.logback.classic.turbo.DynamicThresholdFilter">
     <!-- A node's warm-up runs a made-up cluster, whose elections and connections would pass for real ones. -->
     <key>phase</key>
@@ -16,7 +17,7 @@
     <immediateFlush>${larkspur.log.flush:-true}</immediateFlush>
     <encoder>
       <!-- One line for each event, stack trace included, so that no text of a user's can pass for another event. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg%n%ex){'\s+\z', ''}){'[\p{Cc}\u2028\u2029]+', ' | '}%n%nopex</pattern>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level ${larkspur.log.tag:-}%logger{0}: %replace(%replace(%msg%n%ex){'\s+\z', ''}){'[\p{Cc}\u2028\u2029]+', ' | '}%n%nopex</pattern>
     </encoder>
   </appender>
   <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
@@ -26,7 +27,7 @@
       <withFormattedMessage>true</withFormattedMessage>
       <withSequenceNumber>false</withSequenceNumber>
       <withNanoseconds>false</withNanoseconds>
-      <withContext>false</withContext>
+      <withContext>${larkspur.log.context:-false}</withContext>
       <withMDC>false</withMDC>
     </encoder>
   </appender>

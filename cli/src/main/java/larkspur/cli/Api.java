@@ -183,6 +183,10 @@ final class Api {
     }
 
     /** Whether a read that needs no key answers 200. */
+    boolean answersOk(URI url) {
+        return isOk(url, trust);
+    }
+
     static boolean isOk(URI url) {
         return isOk(url, Trust.SYSTEM);
     }

@@ -63,6 +63,12 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "At the start. Default: " + FEWEST_NODES + ".")
     private int nodes = FEWEST_NODES;
 
+    @Option(names = Racks.MACHINES, paramLabel = "N", description = "As for `up`. It adds the fault lose-machine.")
+    private int machines;
+
+    @Option(names = Racks.ZONES, paramLabel = "N", description = "As for `up`. Three or more add the fault lose-zone.")
+    private int zones;
+
     @Option(names = "--rate", paramLabel = "R", description = "Orders a second. Default here: ${DEFAULT-VALUE}.")
     private long rate = DemoCommand.ORDERS_A_SECOND;
 
@@ -86,8 +92,20 @@ final class ChaosCommand implements Callable<Integer> {
         if (faults != null && faults.isEmpty()) {
             throw new ParameterException(spec.commandLine(), "--faults names no fault");
         }
-        List<ScheduledFault> schedule =
-                Schedule.draw(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
+        var racks = new Racks(machines, zones);
+        try {
+            racks.requireFor(nodes);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+        List<Fault> suited = Arrays.stream(Fault.values())
+                .filter(fault -> fault.suits(racks))
+                .toList();
+        if (faults != null && !suited.containsAll(faults)) {
+            throw new ParameterException(
+                    spec.commandLine(), "lose-machine needs --machines, and lose-zone three --zones or more");
+        }
+        List<ScheduledFault> schedule = Schedule.draw(seed, nodes, racks, faults == null ? suited : faults, rounds);
         if (schedule.stream()
                 .anyMatch(
                         blow -> blow.nodes().size() > MOST_NODES || blow.nodes().contains(ClusterPlan.MAX_NODES))) {
@@ -125,7 +143,7 @@ final class ChaosCommand implements Callable<Integer> {
                 firstPort,
                 ClusterSettings.DEFAULT_SHARDS,
                 LinkProxy.HOST,
-                Map.of("--repair-after", REPAIR_AFTER));
+                new Racks(machines, zones).addedTo(Map.of("--repair-after", REPAIR_AFTER)));
         var cluster = new LocalCluster(dir, plan, Optional.empty());
         out.printf("%nStarting %d nodes and both providers in %s, which stays if anything fails.%n", nodes, dir);
         scratch.keep(true);

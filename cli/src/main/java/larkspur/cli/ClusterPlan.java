@@ -53,6 +53,10 @@ record ClusterPlan(
         }
     }
 
+    Racks racks() {
+        return Racks.in(nodeOptions);
+    }
+
     List<URI> nodeUrls() {
         return members.stream().map(this::url).toList();
     }

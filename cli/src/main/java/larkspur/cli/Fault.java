@@ -26,6 +26,8 @@ enum Fault {
     JOIN_AND_KILL("A joins, gets SIGKILL while replicas move to it, and starts again after T"),
     DRAIN("A is drained and switched off"),
     DRAIN_AND_KILL("A is drained and switched off; in mid-move B gets SIGKILL, and starts again after T"),
+    LOSE_MACHINE("all nodes on the machine of A get SIGKILL, and start again after T"),
+    LOSE_ZONE("the zone of A is cut off for T; then another zone's machine restarts, before the first is back"),
     PAYMENT_DOWN("the payment provider refuses every call for T"),
     WAREHOUSE_DOWN("the warehouse answers no call for T"),
     PROVIDERS_MISBEHAVE("both providers lose, delay and garble answers for T");
@@ -46,6 +48,12 @@ enum Fault {
         return Set.of(PAYMENT_DOWN, WAREHOUSE_DOWN, PROVIDERS_MISBEHAVE).contains(this)
                 ? Victim.PROVIDERS
                 : Victim.NODES;
+    }
+
+    /** Whether it is played unless others are asked for. */
+    boolean suits(Racks racks) {
+        return (this != LOSE_MACHINE || racks.machines() > 0)
+                && (this != LOSE_ZONE || racks.zones() >= Resizing.COPIES);
     }
 
     boolean addsNode() {

@@ -90,6 +90,8 @@ record FaultInjector(LocalCluster cluster, Fleet fleet, LinkProxy cables, FaultL
             case JOIN_AND_KILL -> () -> join(a, () -> crash(List.of(a), () -> fleet.pause(blow.time())));
             case DRAIN -> () -> drain(a, () -> {});
             case DRAIN_AND_KILL -> () -> drain(a, () -> crash(List.of(b), () -> fleet.pause(blow.time())));
+            case LOSE_MACHINE -> () -> crash(onMachineOf(a, blow), () -> fleet.pause(blow.time()));
+            case LOSE_ZONE -> () -> loseZone(blow);
             case PAYMENT_DOWN ->
                 () -> trouble(blow, "[{\"fault\": \"refuse\"}]", cluster.plan().paymentUrl());
             case WAREHOUSE_DOWN ->
@@ -120,6 +122,31 @@ record FaultInjector(LocalCluster cluster, Fleet fleet, LinkProxy cables, FaultL
     private void cut(ScheduledFault blow, LinkProxy.Links links) throws IOException, InterruptedException {
         cables.cut(links);
         fleet.pause(blow.time());
+        cables.mend(new Random(blow.seed()).nextBoolean());
+    }
+
+    private List<Integer> onMachineOf(int member, ScheduledFault blow) {
+        Racks racks = cluster.plan().racks();
+        return blow.nodes().stream()
+                .filter(node -> racks.machineOf(node) == racks.machineOf(member))
+                .toList();
+    }
+
+    private void loseZone(ScheduledFault blow) throws IOException, InterruptedException {
+        Racks racks = cluster.plan().racks();
+        Predicate<Integer> isLost =
+                node -> racks.zoneOf(node) == racks.zoneOf(blow.nodes().getFirst());
+        cables.cut((from, to) -> isLost.test(from) != isLost.test(to));
+        fleet.pause(blow.time());
+        List<Integer> restarted = onMachineOf(
+                blow.nodes().stream().filter(isLost.negate()).findFirst().orElseThrow(), blow);
+        crash(restarted, () -> {});
+        for (int node : restarted) {
+            fleet.await(
+                    "node " + node + " to start",
+                    () -> Api.isOk(cluster.node(node).url().resolve("/livez")));
+        }
+        fleet.pause(WITHOUT_WITNESS);
         cables.mend(new Random(blow.seed()).nextBoolean());
     }
 

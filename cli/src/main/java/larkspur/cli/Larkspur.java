@@ -73,6 +73,7 @@ public final class Larkspur {
             VerifyCommand.class,
             ChaosCommand.class,
             InitCommand.class,
+            MachineCommand.class,
             NodeCommand.class,
             CertsCommand.class,
             SimulateCommand.class,

@@ -37,10 +37,11 @@ record Lineup(Path dir, ClusterPlan plan) {
             options.addAll(List.of("--warm-up=6s", "--quick-cold-start"));
         }
         plan.nodeOptions().forEach((flag, value) -> {
-            if (!Secrets.isSecret(flag)) {
+            if (!Secrets.isSecret(flag) && !List.of(Racks.MACHINES, Racks.ZONES).contains(flag)) {
                 options.add(flag + "=" + value);
             }
         });
+        options.addAll(plan.racks().optionsOf(id));
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
     }
 

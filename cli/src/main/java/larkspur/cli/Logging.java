@@ -6,6 +6,9 @@ import java.util.Map;
 
 /** Turns the log's variables into the properties that logback.xml reads. */
 final class Logging {
+    /** The system property with a node's place among those of its machine, which share one log. */
+    static final String PLACE_PROPERTY = "larkspur.machine.place";
+
     private static final List<String> LEVELS = List.of("trace", "debug", "info", "warn", "error", "off");
 
     private Logging() {}
@@ -20,6 +23,11 @@ final class Logging {
         choose(environment, "LOG_LEVEL", LEVELS);
         choose(environment, "RAFT_LOG_LEVEL", LEVELS);
         choose(environment, "KAFKA_LOG_LEVEL", LEVELS);
+        String place = System.getProperty(PLACE_PROPERTY);
+        if (place != null) {
+            System.setProperty("larkspur.log.tag", "[" + place + "]");
+            System.setProperty("larkspur.log.context", "true");
+        }
     }
 
     /** From now on a reader of standard error that stalls costs lines of the log, and holds up no thread. */

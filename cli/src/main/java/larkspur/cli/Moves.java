@@ -21,7 +21,9 @@ record Moves(JsonNode json) {
 
     /** Groups on their way somewhere. */
     long underWay() {
-        return json.path("moving").asLong() + json.path("repairing").asLong();
+        return json.path("moving").asLong()
+                + json.path("repairing").asLong()
+                + json.path("waiting").asLong();
     }
 
     /** Nothing, if every group is at rest with all its copies. */

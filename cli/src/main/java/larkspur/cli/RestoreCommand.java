@@ -36,7 +36,7 @@ final class RestoreCommand implements Callable<Integer> {
             description = "The folder given to `up`. All its nodes' folders are made or marked.")
     private @Nullable Path dir;
 
-    @Option(names = "--data-dir", paramLabel = "DIR", description = "One node's data folder.")
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "One node's data folder, or one machine's.")
     private @Nullable Path dataDir;
 
     @Option(names = "--json", description = "Print the result as one line of JSON.")
@@ -55,7 +55,7 @@ final class RestoreCommand implements Callable<Integer> {
                 if (backup.isAsked()) {
                     report(backup.intoFolder(dataDir), nextStep.formatted("Restore"));
                 } else {
-                    mark(List.of(dataDir), dataDir, nextStep.formatted("Mark"));
+                    mark(MachineFolders.in(dataDir), dataDir, nextStep.formatted("Mark"));
                 }
             } else {
                 throw new IllegalArgumentException("give either --dir or --data-dir");

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The directory's roll of nodes, as the API reported it. Reading it asks no other node, so it can be polled. */
@@ -66,6 +68,42 @@ record Roll(JsonNode json) {
             }
         }
         return drained;
+    }
+
+    static boolean isNumber(String name) {
+        return name.strip().matches("-?\\d{1,9}");
+    }
+
+    /** The nodes that an operator has named by their numbers, machines or zones. A name leaves out those that are gone. */
+    List<Integer> select(List<String> names) {
+        return names.stream().flatMap(name -> select(name).stream()).distinct().toList();
+    }
+
+    private List<Integer> select(String name) {
+        if (isNumber(name)) {
+            int node = Integer.parseInt(name.strip());
+            if (state(node).isEmpty()) {
+                throw new Failure("there is no node " + node + "; `larkspur nodes list` shows their numbers");
+            }
+            return List.of(node);
+        }
+        List<List<Integer>> meanings = Stream.of("machine", "zone")
+                .map(field -> IntStream.range(0, size())
+                        .filter(id -> !state(id).equals("gone")
+                                && node(id).path(field).isString()
+                                && node(id).path(field).asString().equalsIgnoreCase(name.strip()))
+                        .boxed()
+                        .toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .distinct()
+                .toList();
+        if (meanings.size() != 1) {
+            throw new Failure((meanings.isEmpty()
+                            ? "no node has the machine or zone '%s'; `larkspur nodes list` shows their names"
+                            : "'%s' is both a machine and a zone, so give the nodes' numbers")
+                    .formatted(name));
+        }
+        return meanings.getFirst();
     }
 
     int size() {

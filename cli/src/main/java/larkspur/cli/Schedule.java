@@ -18,21 +18,23 @@ final class Schedule {
     private static final int LONGEST_SECONDS = 12;
     private static final int NOBODY = -1;
 
+    private final Racks racks;
     private final Random random;
     private final List<Integer> nodes;
     private final List<ScheduledFault> blows = new ArrayList<>();
     private int nextNode;
     private int damaged = NOBODY;
 
-    private Schedule(long seed, int nodeCount) {
+    private Schedule(long seed, int nodeCount, Racks racks) {
+        this.racks = racks;
         random = new Random(seed);
         nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
         nextNode = nodeCount;
     }
 
     /** Each round has every one of these faults, in an order of its own. A node joins first if one can't be spared. */
-    static List<ScheduledFault> draw(long seed, int nodeCount, List<Fault> faults, int rounds) {
-        var schedule = new Schedule(seed, nodeCount);
+    static List<ScheduledFault> draw(long seed, int nodeCount, Racks racks, List<Fault> faults, int rounds) {
+        var schedule = new Schedule(seed, nodeCount, racks);
         for (int round = 0; round < rounds; round++) {
             var deck = new ArrayList<>(faults);
             Collections.shuffle(deck, schedule.random);
@@ -41,8 +43,17 @@ final class Schedule {
         return schedule.blows;
     }
 
+    private boolean canSpare(int node) {
+        return nodes.stream()
+                        .filter(other -> other != node)
+                        .map(racks::machineOf)
+                        .distinct()
+                        .count()
+                >= Resizing.COPIES;
+    }
+
     private void add(Fault fault) {
-        if (fault.removesNode() && nodes.size() <= Resizing.COPIES) {
+        while (fault.removesNode() && !nodes.stream().allMatch(this::canSpare)) {
             add(Fault.JOIN);
         }
         Collections.shuffle(nodes, random);

@@ -75,10 +75,34 @@ final class StatusCommand implements Callable<Integer> {
                     "%,d nodes are ready, find both providers ok, and are not shown.%n", nodes.size() - shown.size());
         }
 
+        describeMachines(nodes, out);
         describeBacklog(cluster, out);
         new VersionStatus(cluster).print(out);
         new Moves(cluster.path("moves")).print(out);
         describeDifferingOptions(nodes, out);
+    }
+
+    /** Nothing, unless some machine has several nodes. */
+    private static void describeMachines(List<NodeStatus> nodes, PrintWriter out) {
+        var machines = nodes.stream()
+                .filter(node -> node.json().path("machine").isString()
+                        && !node.json().path("state").asString().equals("gone"))
+                .collect(groupingBy(node -> node.json().path("machine").asString(), TreeMap::new, toList()));
+        if (machines.values().stream().anyMatch(own -> own.size() > 1)) {
+            var table = new Table("MACHINE", "ZONE", "NODES", "READY", "REPLICAS", "LEADS");
+            machines.values()
+                    .forEach(own -> table.add(
+                            own.getFirst().json().path("machine"),
+                            own.getFirst().json().path("zone"),
+                            own.size(),
+                            own.stream()
+                                    .filter(node -> node.json().path("ready").asBoolean())
+                                    .count(),
+                            own.stream().flatMap(NodeStatus::replicas).count(),
+                            own.stream().mapToLong(NodeStatus::leads).sum()));
+            out.println();
+            table.print(out);
+        }
     }
 
     static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {

@@ -56,6 +56,18 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable Integer nodes;
 
     @Option(
+            names = Racks.MACHINES,
+            paramLabel = "N",
+            description = "For a new cluster: deal the nodes out to so many pretended machines. Default: one for each.")
+    private int machines;
+
+    @Option(
+            names = Racks.ZONES,
+            paramLabel = "N",
+            description = "For a new cluster: deal the machines out to so many zones.")
+    private int zones;
+
+    @Option(
             names = "--port",
             paramLabel = "PORT",
             description = "The first of 200 ports on loopback. Default: " + DEFAULT_PORT + ".")
@@ -238,18 +250,25 @@ final class UpCommand implements Callable<Integer> {
     }
 
     private ClusterPlan fresh() {
+        var racks = new Racks(machines, zones);
+        racks.requireFor(requireNonNullElse(nodes, DEFAULT_NODES));
         return ClusterPlan.founding(
                         requireNonNullElse(nodes, DEFAULT_NODES),
                         requireNonNullElse(port, DEFAULT_PORT),
                         requireNonNullElse(shards, ClusterSettings.DEFAULT_SHARDS),
                         ClusterPlan.HOST,
-                        nodeOptions(Map.of()))
+                        nodeOptions(racks.addedTo(Map.of())))
                 .withTls(tls);
     }
 
     private ClusterPlan revised(ClusterPlan before) throws IOException {
         if (nodes != null) {
             Resizing.check(before, nodes);
+        }
+        if ((machines != 0 && machines != before.racks().machines())
+                || (zones != 0 && zones != before.racks().zones())) {
+            throw new Failure(
+                    "the cluster in %s was made with other --machines or --zones. Use another --dir".formatted(dir));
         }
         if (tls && !before.tls()) {
             throw new Failure("the cluster in %s was made without --tls. Use another --dir".formatted(dir));

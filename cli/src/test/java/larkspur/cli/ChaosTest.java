@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
 import org.junit.jupiter.api.Test;
 
 /** The parts of {@code chaos} that need no processes. */
 class ChaosTest {
-    private static final List<Fault> ALL = List.of(Fault.values());
+    private static final List<Fault> ALL =
+            Stream.of(Fault.values()).filter(fault -> fault.suits(Racks.NONE)).toList();
 
     @Test
     void aSeedGivesOneScheduleWithEveryFault() {
-        List<ScheduledFault> schedule = Schedule.draw(7, 3, ALL, 2);
+        List<ScheduledFault> schedule = Schedule.draw(7, 3, Racks.NONE, ALL, 2);
 
-        assertThat(schedule).isEqualTo(Schedule.draw(7, 3, ALL, 2)).isNotEqualTo(Schedule.draw(8, 3, ALL, 2));
+        assertThat(schedule)
+                .isEqualTo(Schedule.draw(7, 3, Racks.NONE, ALL, 2))
+                .isNotEqualTo(Schedule.draw(8, 3, Racks.NONE, ALL, 2));
         assertThat(schedule).extracting(ScheduledFault::fault).containsAll(ALL);
         assertThat(schedule).extracting(ScheduledFault::describe).noneMatch(text -> text.matches(".*\\b[ABCT]\\b.*"));
     }
@@ -26,7 +30,7 @@ class ChaosTest {
     void threeNodesAlwaysRemainAndNoOtherDiskIsLostWhileDamagedRowsMayLieUnread() {
         for (int seed = 0; seed < 200; seed++) {
             Integer damaged = null;
-            for (ScheduledFault blow : Schedule.draw(seed, 4, ALL, 3)) {
+            for (ScheduledFault blow : Schedule.draw(seed, 4, Racks.NONE, ALL, 3)) {
                 Integer node = blow.nodes().getFirst();
                 assertThat(blow.nodes())
                         .hasSizeGreaterThanOrEqualTo(blow.fault().removesNode() ? 4 : 3);

@@ -42,7 +42,7 @@ public final class DataFolder {
      * </ul>
      */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|one-peer|upgraded|restored|restores|purged|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
+            "nodes|(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|one-peer|upgraded|restored|restores|purged|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 
@@ -88,7 +88,7 @@ public final class DataFolder {
      */
     public static void markRestored(Path folder) {
         try {
-            Folders.makeDurableWithContents(folder);
+            Folders.makeDurableWithContents(folder, MachineShare.otherNodesIn(folder));
         } catch (IOException e) {
             throw new StorageFailure("The copy in " + folder + " may not be on its disk", e);
         }
@@ -169,7 +169,7 @@ public final class DataFolder {
         }
     }
 
-    static void makePrivate(Path folder) throws IOException {
+    public static void makePrivate(Path folder) throws IOException {
         PrivateFiles.restrictContents(folder, OWN_NAMES);
     }
 

@@ -49,6 +49,10 @@ final class DiskRoom {
             return new Space(totalBytes, freeBytes - bytes);
         }
 
+        Space dividedBy(int parts) {
+            return new Space(totalBytes / parts, freeBytes / parts);
+        }
+
         boolean canSpare(long bytes) {
             return freeBytes - bytes >= Math.min(AMPLE_BYTES, totalBytes / 2);
         }
@@ -61,7 +65,15 @@ final class DiskRoom {
     private volatile LongSupplier reservedForRows = () -> 0;
 
     DiskRoom(Path folder, OptionalLong stated) {
-        this(folder, stated, DiskRoom::diskAt);
+        this(folder, stated, MachineShare.nodes());
+    }
+
+    /** Each of the nodes on one disk counts on an equal part of what is free there, so that all together keep their reserves. */
+    DiskRoom(Path folder, OptionalLong stated, int nodes) {
+        this(
+                folder,
+                stated.stream().map(limit -> limit / nodes).findFirst(),
+                path -> diskAt(path).dividedBy(nodes));
     }
 
     /** @param disks measures the disk that a path is on */
@@ -168,6 +180,13 @@ final class DiskRoom {
         try {
             Files.walkFileTree(
                     folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                        @Override
+                        public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+                            return directory.equals(MachineShare.otherNodesIn(folder))
+                                    ? FileVisitResult.SKIP_SUBTREE
+                                    : FileVisitResult.CONTINUE;
+                        }
+
                         @Override
                         public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                             sizes.put(attributes.fileKey(), attributes.size());

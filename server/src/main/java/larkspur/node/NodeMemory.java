@@ -1,12 +1,9 @@
 package larkspur.node;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-
 /**
  * Divides the memory that a node may use. The kernel ends a process that takes more without a word, so a node that can't fit refuses to start.
  *
- * @param totalBytes the container's limit, or else the machine's memory
+ * @param totalBytes its share of the container's limit, or else of the machine's memory
  */
 record NodeMemory(long totalBytes, long heapBytes) {
     /** The launcher allows 384 MiB of buffers, and the JVM takes the rest for its code, threads and collector. */
@@ -21,9 +18,7 @@ record NodeMemory(long totalBytes, long heapBytes) {
     private static final long MOST_INDEX_BYTES = 2L << 30;
 
     static NodeMemory ofThisProcess() {
-        return new NodeMemory(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-                Runtime.getRuntime().maxMemory());
+        return new NodeMemory(MachineShare.memoryBytes(), Runtime.getRuntime().maxMemory());
     }
 
     /** @throws IllegalArgumentException if the node does not fit */

@@ -89,7 +89,7 @@ final class NodeProcess {
                 ReleaseCheck.isTakenOver(DataFolder.settingsIn(settings.dataDir())));
         // Release 0.3.0 kept a founder's keys there.
         Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
-        Folders.makeDurableWithContents(settings.dataDir());
+        Folders.makeDurableWithContents(settings.dataDir(), MachineShare.otherNodesIn(settings.dataDir()));
     }
 
     /**

@@ -2,7 +2,6 @@ package larkspur.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -28,8 +27,6 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
     /** Of the machine's or container's memory. The rest is all that the kernel has for itself and for the stores' files. */
     private static final double MOST_RESIDENT = 0.85;
 
-    private static final OperatingSystemMXBean SYSTEM =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final Pattern ANONYMOUS_KIB = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
@@ -38,7 +35,7 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
     @Override
     public void look(NodeReport report, Findings findings) {
         judgeHeap(liveHeapBytes(), Runtime.getRuntime().maxMemory(), findings);
-        anonymousBytes().ifPresent(bytes -> judgeResident(bytes, SYSTEM.getTotalMemorySize(), findings));
+        anonymousBytes().ifPresent(bytes -> judgeResident(bytes, MachineShare.memoryBytes(), findings));
         judgeDisk(room.fullest(), findings);
     }
 
@@ -60,7 +57,7 @@ record ProcessChecks(DiskRoom room) implements HealthMonitor.Check {
         if (used > MOST_RESIDENT) {
             findings.raise(Alarm.MEMORY_FILLING, "A node is running out of memory.")
                     .setSubject("process")
-                    .setDetail("Its process holds %.0f%% of the %d MiB that its machine or container has."
+                    .setDetail("Its process holds %.0f%% of the %d MiB that it has of its machine or container."
                             .formatted(100 * used, mostBytes >> 20));
         }
     }

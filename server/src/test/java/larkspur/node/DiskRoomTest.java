@@ -26,6 +26,16 @@ class DiskRoomTest {
     }
 
     @Test
+    void theNodesOfAMachineDivideItsLimitAndTheFirstDoesNotCountTheOthersFolders(@TempDir Path machine)
+            throws IOException {
+        Files.write(Files.createDirectories(MachineShare.otherNodesIn(machine)).resolve("rows"), new byte[1 << 20]);
+        DiskRoom room = new DiskRoom(machine, OptionalLong.of(256 << 20), 4);
+        room.measure();
+
+        assertThat(room.fullest()).isEqualTo(new DiskRoom.Space(64 << 20, 64 << 20));
+    }
+
+    @Test
     void guardsAFolderThatDidNotExistAtTheStart() throws IOException {
         Path folder = root.resolve("not/yet");
         DiskRoom room = new DiskRoom(folder, LIMIT);

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Set;
 
 /** The folders that a user names for Larkspur's data. */
@@ -28,12 +29,12 @@ public final class Folders {
     }
 
     /** The same for all that is in it, which may have just been copied there. It follows links, since a node's log may be one. */
-    public static void makeDurableWithContents(Path folder) throws IOException {
+    public static void makeDurableWithContents(Path folder, Path... leftOut) throws IOException {
         makeDurable(folder);
         Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) throws IOException {
-                return visitFile(path, attributes);
+                return List.of(leftOut).contains(path) ? FileVisitResult.SKIP_SUBTREE : visitFile(path, attributes);
             }
 
             @Override

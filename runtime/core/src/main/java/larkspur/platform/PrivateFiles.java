@@ -63,7 +63,8 @@ public final class PrivateFiles {
     private static void restrictTree(Path path) throws IOException {
         if (!Files.isSymbolicLink(path)) {
             restrict(path);
-            for (Path entry : entriesOf(path)) {
+            // Listing a plain file would open and close it, which drops any lock that this process has on it.
+            for (Path entry : Files.isDirectory(path) ? entriesOf(path) : List.<Path>of()) {
                 restrictTree(entry);
             }
         }
