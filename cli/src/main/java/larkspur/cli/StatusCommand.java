@@ -135,6 +135,9 @@ final class StatusCommand implements Callable<Integer> {
         out.printf(
                 "Backlog: %s moving and %s stuck, with a limit of %s; %s finishing a capture or an undo%n",
                 count.apply("moving"), count.apply("stuck"), count.apply("limit"), count.apply("finishing"));
+        if (sums.path("waiting").asLong(0) > 0) {
+            out.printf("Waits:   %s waiting, outside the limit%n", count.apply("waiting"));
+        }
         if (sums.path("limit").asLong(0) > sums.path("configured_limit").asLong(Long.MAX_VALUE)) {
             out.printf("The limit is being lowered to %s, as the backlog allows.%n", count.apply("configured_limit"));
         }

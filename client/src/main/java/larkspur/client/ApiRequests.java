@@ -3,6 +3,7 @@ package larkspur.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -43,6 +44,14 @@ public final class ApiRequests {
 
     public HttpRequest cancel(String customer, String id) {
         return HttpRequest.post(order(customer, id) + "/cancel", bearer, new byte[0]);
+    }
+
+    /** The note may be empty. */
+    public HttpRequest pass(String customer, String id, String wait, String note) {
+        return HttpRequest.post(
+                order(customer, id) + "/waits/" + segment("wait's name", wait) + "/pass",
+                posting,
+                OrderClient.JSON.writeValueAsBytes(note.isEmpty() ? Map.of() : Map.of("note", note)));
     }
 
     /** With no amount, it asks for all that is left. */

@@ -18,13 +18,15 @@ public record NewOrder(
         Map<String, String> metadata,
         List<Claim> claims,
         @Nullable String reference,
-        Map<String, String> privateMetadata) {
+        Map<String, String> privateMetadata,
+        List<WaitTerms> waits) {
     public NewOrder {
         lines = List.copyOf(lines);
         adjustments = List.copyOf(adjustments);
         metadata = Map.copyOf(metadata);
         claims = List.copyOf(claims);
         privateMetadata = Map.copyOf(privateMetadata);
+        waits = List.copyOf(waits);
     }
 
     public NewOrder(List<Line> lines, String currency, @Nullable String paymentToken, Address shipTo) {
@@ -38,39 +40,72 @@ public record NewOrder(
             Address shipTo,
             List<Adjustment> adjustments,
             Map<String, String> metadata) {
-        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of());
+        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of());
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, List.of(all), metadata, claims, reference, privateMetadata);
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                List.of(all),
+                metadata,
+                claims,
+                reference,
+                privateMetadata,
+                waits);
     }
 
     public NewOrder withMetadata(Map<String, String> all) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, all, claims, reference, privateMetadata);
+                lines, currency, paymentToken, shipTo, adjustments, all, claims, reference, privateMetadata, waits);
     }
 
     public NewOrder withClaims(Claim... all) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(all), reference, privateMetadata);
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                metadata,
+                List.of(all),
+                reference,
+                privateMetadata,
+                waits);
     }
 
     /** Your own number for the order, which the feed and the providers get too. */
     public NewOrder withReference(String number) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, number, privateMetadata);
+                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, number, privateMetadata, waits);
     }
 
     /** Metadata that neither the customer nor a provider sees. */
     public NewOrder withPrivateMetadata(Map<String, String> all) {
-        return new NewOrder(lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all);
+        return new NewOrder(
+                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all, waits);
+    }
+
+    public NewOrder withWaits(WaitTerms... all) {
+        return new NewOrder(
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                metadata,
+                claims,
+                reference,
+                privateMetadata,
+                List.of(all));
     }
 
     /** Leaves out the payment token. */
     @Override
     public String toString() {
-        return "NewOrder[lines=%s, currency=%s, shipTo=%s, adjustments=%s, metadata=%s]"
-                .formatted(lines, currency, shipTo, adjustments, metadata);
+        return "NewOrder[lines=%s, currency=%s, shipTo=%s, adjustments=%s, metadata=%s, waits=%s]"
+                .formatted(lines, currency, shipTo, adjustments, metadata, waits);
     }
 }

@@ -35,6 +35,7 @@ public record Order(
         @Nullable Address shipTo,
         List<Shipment> shipments,
         List<Refund> refunds,
+        List<Wait> waits,
         List<PendingChange> pendingChanges,
         List<Entry> history) {
 
@@ -74,11 +75,40 @@ public record Order(
     /**
      * A change that takes effect by itself once a provider has a note of it.
      *
-     * @param kind {@code cancellation}, {@code dismissal}, {@code refund} or {@code shipment}
+     * @param kind {@code cancellation}, {@code dismissal}, {@code pass}, {@code refund} or {@code shipment}
      * @param refund the id of one of the order's refunds
+     * @param waitName the name of one of its waits
      */
     public record PendingChange(
-            String kind, @Nullable String refund, @Nullable Shipment shipment) {}
+            String kind,
+            @Nullable String refund,
+            @Nullable Shipment shipment,
+            @JsonProperty("wait") @Nullable String waitName) {}
+
+    /**
+     * One of the waits that the order was placed with.
+     *
+     * @param until when it times out, once it has opened
+     * @param by who has passed it, or {@code timeout}
+     */
+    public record Wait(
+            String name,
+            WaitTerms.Before before,
+            String timeout,
+            WaitTerms.Then then,
+            State state,
+            @Nullable Instant until,
+            @Nullable Instant endedAt,
+            @Nullable String by,
+            @Nullable String note) {
+        /** A wait is closed if its order has ended before it was passed. */
+        public enum State {
+            AHEAD,
+            OPEN,
+            PASSED,
+            CLOSED
+        }
+    }
 
     /** A line of a rejected order, with the units that the warehouse had for it. */
     public record ShortLine(int line, int available) {}

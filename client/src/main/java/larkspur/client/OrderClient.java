@@ -34,7 +34,7 @@ public final class OrderClient implements AutoCloseable {
     private static final Duration POLL_GAP = Duration.ofMillis(20);
 
     private static final Set<String> CONTENT_FAULTS =
-            Set.of("invalid_request", "too_large", "key_reused", "key_expired");
+            Set.of("invalid_request", "too_large", "key_reused", "key_expired", "no_such_wait");
 
     static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -100,6 +100,16 @@ public final class OrderClient implements AutoCloseable {
     /** Cancels an order that is not confirmed or rejected yet. Once that is accepted, the card is never charged. It is safe to repeat. */
     public Change<Order> cancel(String customer, String id) {
         return change(call(customer, requests.cancel(customer, id)), Order.class, "Can't cancel the order");
+    }
+
+    /** Passes one of the order's waits, also one that has not opened yet. It is safe to repeat. */
+    public Change<Order> pass(String customer, String id, String wait) {
+        return pass(customer, id, wait, "");
+    }
+
+    /** Likewise, with a note that the order keeps. */
+    public Change<Order> pass(String customer, String id, String wait, String note) {
+        return change(call(customer, requests.pass(customer, id, wait, note)), Order.class, "Can't pass the wait");
     }
 
     /** Refunds this much of a charged order. The key names this one refund, and every call with it gets the same. */

@@ -3,6 +3,8 @@ package larkspur.events;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.v1.Reason;
@@ -22,9 +24,15 @@ public enum Decision {
     /** A parcel has been reported. The note's key spells it. */
     SHIPMENT,
     /** The order's address and metadata have been erased. From cluster version 5. */
-    ERASED;
+    ERASED,
+    /** One of the order's waits has been passed. The note's number is the wait's place in the order. From cluster version 6. */
+    PASSED,
+    /** A waiting order's hold is about to be renewed. The number is the order's count of replays. From cluster version 6. */
+    RENEWAL;
 
     private static final String DUPLICATE = "-duplicate";
+    private static final String TIMED_OUT = "-timedout";
+    private static final Pattern NUMBER = Pattern.compile("-(?:passed|renewal)([0-9]{1,9})-");
 
     private final String word = name().toLowerCase(Locale.ROOT);
 
@@ -45,7 +53,7 @@ public enum Decision {
                 timeline,
                 word
                         + number
-                        + (reason == Reason.DUPLICATE ? DUPLICATE : "")
+                        + (reason == Reason.DUPLICATE ? DUPLICATE : reason == Reason.WAIT_TIMED_OUT ? TIMED_OUT : "")
                         + steps.stream().map(step -> "-" + Steps.service(step)).collect(Collectors.joining()));
     }
 
@@ -56,7 +64,16 @@ public enum Decision {
 
     /** Why an order was cancelled, by the text of its note's key. */
     public static Reason reasonIn(String noteKey) {
+        if (noteKey.contains(TIMED_OUT)) {
+            return Reason.WAIT_TIMED_OUT;
+        }
         return noteKey.contains(DUPLICATE) ? Reason.DUPLICATE : Reason.NO_REASON;
+    }
+
+    /** The number in the key of a pass's or a renewal's note, or 0 for any other. */
+    public static int numberIn(String noteKey) {
+        Matcher number = NUMBER.matcher(noteKey);
+        return number.find() ? Integer.parseInt(number.group(1)) : 0;
     }
 
     /** As it is sent and stored. */

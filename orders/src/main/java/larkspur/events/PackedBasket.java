@@ -15,6 +15,8 @@ import larkspur.events.v1.Checkout;
 import larkspur.events.v1.Claim;
 import larkspur.events.v1.Claims;
 import larkspur.events.v1.Line;
+import larkspur.events.v1.Step;
+import larkspur.events.v1.WaitTerms;
 import larkspur.spi.Bytes;
 import larkspur.spi.UnreadableException;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ public final class PackedBasket {
     private static final int REFERENCE = Basket.REFERENCE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int PRIVATE_METADATA =
             Basket.PRIVATE_METADATA_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
+    private static final int WAITS = Basket.WAITS_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int SKU = Line.SKU_FIELD_NUMBER << TYPE_BITS | WIRETYPE_LENGTH_DELIMITED;
     private static final int QUANTITY = Line.QUANTITY_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
     private static final int UNIT_PRICE = Line.UNIT_PRICE_FIELD_NUMBER << TYPE_BITS | WIRETYPE_VARINT;
@@ -118,6 +121,33 @@ public final class PackedBasket {
     /** False only for an order whose basket a restore has lost. Lines are the first field, so one byte tells. */
     public static boolean hasLines(ByteString encoded) {
         return !encoded.isEmpty() && encoded.byteAt(0) == LINES;
+    }
+
+    /** A bit for the place of each of the basket's waits that comes before this step. For a basket without waits it allocates nothing. */
+    public static int waitsBefore(Step step, ByteString encoded) {
+        List<WaitTerms> waits = waits(encoded);
+        int places = 0;
+        for (int place = 0; place < waits.size(); place++) {
+            places |= waits.get(place).getBefore() == step ? 1 << place : 0;
+        }
+        return places;
+    }
+
+    /** The fields come in the order of their numbers, and each before the waits has a tag of one byte and then its length. */
+    public static List<WaitTerms> waits(ByteString encoded) {
+        int next = 0;
+        while (next < encoded.size() && Byte.toUnsignedInt(encoded.byteAt(next)) < WAITS) {
+            int length = 0;
+            byte part = -1;
+            for (int shift = 0; part < 0; shift += 7) {
+                part = encoded.byteAt(++next);
+                length |= (part & Byte.MAX_VALUE) << shift;
+            }
+            next += 1 + length;
+        }
+        return next < encoded.size() && encoded.byteAt(next) == WAITS
+                ? Bytes.decode(Basket.parser(), encoded.substring(next)).getWaitsList()
+                : List.of();
     }
 
     public static ByteString withoutAddress(ByteString encoded) {

@@ -18,6 +18,11 @@ public final class Steps {
         };
     }
 
+    /** The word for the place of a wait that comes before the step. */
+    public static String waitsAt(Step step) {
+        return step == Step.DONE ? "confirm" : service(step);
+    }
+
     /** The event by which intake replays the step's parked work. */
     public static KindCase replayedKind(Step step) {
         return switch (step) {

@@ -16,6 +16,7 @@ import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.PaymentStopped;
 import larkspur.events.OrderEvent.PaymentWaived;
+import larkspur.events.OrderEvent.ReservationWanted;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockChecked;
 import larkspur.events.OrderEvent.StockReserved;
@@ -46,14 +47,20 @@ public final class Stock implements StepRules {
     @Override
     public void subscribe(Subscriptions events) {
         events.on(CheckWanted.class, StepWork::check);
-        events.startOn(
+        events.follow(
                 PaymentAuthorized.class,
                 held -> CallRequest.toReserve(held.total(), held.currency(), held.keyDigest(), held.holdExpiresAt()));
-        events.startOn(
+        events.follow(
                 PaymentWaived.class, waived -> CallRequest.toReserve(0, waived.currency(), waived.keyDigest(), 0));
+        events.startOn(
+                ReservationWanted.class,
+                wanted -> CallRequest.toReserve(
+                        wanted.total(), wanted.currency(), wanted.keyDigest(), wanted.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(OrderCancelled.class, (step, cancelled) -> {
-            if (cancelled.moving()) {
+            if (cancelled.stops(Step.STOCK)) {
+                step.stop();
+            } else if (cancelled.moving()) {
                 step.dropHeldCall();
             } else {
                 step.expectNoStart();

@@ -224,8 +224,9 @@ final class Call {
         return Customers.check(path.get(customerIndex));
     }
 
-    String segment(int index) {
-        return path.get(index);
+    /** The name of a wait, which comes two segments after its order's id. */
+    String waitName() {
+        return WaitsInput.normalized(path.get(idIndex + 2));
     }
 
     String id() {

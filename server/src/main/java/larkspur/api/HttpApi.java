@@ -102,6 +102,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/shipments", EITHER_KEY, orders::addShipment),
+                post("/v1/customers/{customer}/orders/{id}/waits/{name}/pass", EITHER_KEY, orders::pass),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards)::erase),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),

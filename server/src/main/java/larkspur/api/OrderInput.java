@@ -25,7 +25,7 @@ final class OrderInput {
     static final int MAX_QUANTITY = 1_000_000;
 
     private static final Shape ORDER = Shape.requiring("lines", "currency", "ship_to")
-            .allowing("payment_token", "adjustments", "metadata", "claims", "reference", "private_metadata");
+            .allowing("payment_token", "adjustments", "metadata", "waits", "claims", "reference", "private_metadata");
     private static final Shape LINE =
             Shape.requiring("sku", "quantity", "unit_price").allowing("metadata");
     private static final Shape ADDRESS = Shape.requiring("name", "line1", "city", "country")
@@ -38,11 +38,11 @@ final class OrderInput {
     /** Stands for any sum of lines that is too high. */
     private static final long TOO_HIGH = MAX_SAFE_INTEGER + 1;
 
-    private final Features features;
     private final MessageEncoder basket = new MessageEncoder();
     /** A line or the address. */
     private final MessageEncoder part = new MessageEncoder();
 
+    private final Features features;
     private String currency = "";
     private long sumOfLines;
     private long quantity;
@@ -68,6 +68,11 @@ final class OrderInput {
                     basket.bytes(
                             Basket.ADJUSTMENTS_FIELD_NUMBER, adjustments.json().toByteArray());
                     order.setAdjustedBy(adjustments.sum());
+                }
+                case "waits" -> {
+                    if (WaitsInput.read(in, basket)) {
+                        features.require(Feature.WAITS, field);
+                    }
                 }
                 case "metadata" ->
                     basket.bytes(

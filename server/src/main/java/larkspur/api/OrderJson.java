@@ -6,15 +6,18 @@ import static larkspur.intake.orders.HistoryEntries.stepOf;
 import static larkspur.intake.orders.HistoryEntries.timeOf;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
 import larkspur.events.LinesJson;
+import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.events.v1.WaitTerms;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -26,6 +29,8 @@ import larkspur.intake.v1.PendingChange;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
+import larkspur.intake.v1.Wait;
+import larkspur.platform.Durations;
 
 /** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
 final class OrderJson {
@@ -72,6 +77,16 @@ final class OrderJson {
     private static final Words<Verb> VERB = new Words<>(Verb.class, "{'verb':", ",'at':");
     private static final byte[] BY = fragment(",'by':");
     private static final byte[] SUBJECT = fragment(",'subject':");
+    private static final byte[] WAITS = fragment(",'waits':[");
+    private static final byte[] WAIT = fragment(",'wait':");
+    private static final byte[] NAME = fragment("{'name':");
+    private static final byte[] BEFORE = fragment(",'before':");
+    private static final byte[] TIMEOUT = fragment(",'timeout':");
+    private static final byte[] THEN = fragment(",'then':");
+    private static final byte[] UNTIL = fragment(",'until':");
+    private static final byte[] ENDED_AT = fragment(",'ended_at':");
+    private static final byte[] NOTE = fragment(",'note':");
+    private static final Words<Wait.State> WAIT_STATE = new Words<>(Wait.State.class, ",'state':");
     private static final byte[] HISTORY = fragment(",'history':[");
     /** By step, each entry up to its time. */
     private static final List<Words<Outcome>> ENTRIES = IntStream.rangeClosed(0, Step.DONE_VALUE)
@@ -161,6 +176,9 @@ final class OrderJson {
         basket.address();
         shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
+        if (order.getWaitsCount() > 0) {
+            waits(order.getWaitsList());
+        }
         if (order.getPendingChangesCount() > 0) {
             pendingChanges(order.getPendingChangesList());
         }
@@ -211,6 +229,23 @@ final class OrderJson {
         json.raw('}');
     }
 
+    private void waits(List<Wait> waits) {
+        json.raw(WAITS);
+        for (int i = 0; i < waits.size(); i++) {
+            Wait wait = waits.get(i);
+            WaitTerms terms = wait.getTerms();
+            json.beforeEntry(i).raw(NAME).string(terms.getName());
+            json.raw(BEFORE).string(Steps.waitsAt(terms.getBefore()));
+            json.raw(TIMEOUT).string(Durations.text(Duration.ofMillis(terms.getTimeoutMillis())));
+            json.raw(THEN).string(terms.getPassesAtTimeout() ? "pass" : "cancel");
+            times.write(json.raw(WAIT_STATE.of(wait.getState())).raw(UNTIL), wait.getUntil());
+            times.write(json.raw(ENDED_AT), wait.getEnd().getAt());
+            json.raw(BY).stringOrNull(wait.getEnd().getBy());
+            json.raw(NOTE).stringOrNull(wait.getEnd().getNote()).raw('}');
+        }
+        json.raw(']');
+    }
+
     private void pendingChanges(List<PendingChange> changes) {
         json.raw(PENDING_CHANGES);
         for (int i = 0; i < changes.size(); i++) {
@@ -218,6 +253,9 @@ final class OrderJson {
             json.beforeEntry(i).raw(KIND.of(change.getKind()));
             if (!change.getRefund().isEmpty()) {
                 json.raw(REFUND).string(change.getRefund());
+            }
+            if (!change.getWait().isEmpty()) {
+                json.raw(WAIT).string(change.getWait());
             }
             if (change.hasShipment()) {
                 json.raw(SHIPMENT);

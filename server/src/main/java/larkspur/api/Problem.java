@@ -186,6 +186,10 @@ final class Problem extends RuntimeException {
                         "An order can have at most " + Refunds.MOST_PER_ORDER
                                 + " refunds, whose lines, reasons and metadata together take at most "
                                 + (Refunds.MOST_BYTES >> 10) + " KiB.");
+            case NO_SUCH_WAIT -> new Problem(404, "no_such_wait", "The order has no wait of this name.").in("name");
+            case WAIT_CLOSED ->
+                new Problem(
+                        409, "wait_closed", "The order has been cancelled, or has ended before this wait was passed.");
             case NOT_CONFIRMED -> new Problem(409, "not_confirmed", "Only a confirmed order takes a shipment.");
             case TOO_MANY_SHIPMENTS ->
                 new Problem(
@@ -205,7 +209,7 @@ final class Problem extends RuntimeException {
                         "The order is confirmed or rejected already, so it can't be cancelled.");
             case NOT_NOTED ->
                 unavailable(
-                        "No provider has taken a note of the cancellation, dismissal, refund or shipment yet, or the new card is still being charged. It goes on by itself. Ask again later, under the same key.");
+                        "No provider has taken a note of the cancellation, dismissal, pass, refund or shipment yet, or the new card is still being charged. It goes on by itself. Ask again later, under the same key.");
             case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,

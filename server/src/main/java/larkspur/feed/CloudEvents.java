@@ -18,9 +18,11 @@ import larkspur.events.BasketJson;
 import larkspur.events.JsonBuffer;
 import larkspur.events.LinesJson;
 import larkspur.events.OrderRef;
+import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
+import larkspur.intake.v1.Wait;
 import larkspur.spi.TraceContext;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -65,10 +67,7 @@ final class CloudEvents {
                     .writeStringProperty("source", "/larkspur/orders")
                     .writeStringProperty("type", type)
                     .writeStringProperty("subject", id)
-                    .writeStringProperty(
-                            "time",
-                            ITU.formatUtcMilli(
-                                    Instant.ofEpochMilli(event.getAt()).atOffset(ZoneOffset.UTC)))
+                    .writeStringProperty("time", time(event.getAt()))
                     .writeNumberProperty("ordersequence", event.getSequence());
             writeIfAny(json, "traceparent", TraceContext.parentIn(event.getTraceparent()));
             writeIfAny(json, "tracestate", TraceContext.stateIn(event.getTraceparent()));
@@ -91,6 +90,9 @@ final class CloudEvents {
         if (event.hasShipment()) {
             return name(event.getKind()) + "."
                     + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
+        }
+        if (event.hasWait()) {
+            return name(event.getKind()) + "." + event.getWait().getTerms().getName();
         }
         if (!event.getOccasion().isEmpty()) {
             return name(event.getKind()) + "." + event.getOccasion();
@@ -117,6 +119,13 @@ final class CloudEvents {
             writeRaw(
                     json,
                     LinesJson.linesField(new JsonBuffer(), event.getShipment().getLinesList()));
+        }
+        if (event.hasWait()) {
+            Wait wait = event.getWait();
+            json.writeStringProperty("wait", wait.getTerms().getName())
+                    .writeStringProperty("before", Steps.waitsAt(wait.getTerms().getBefore()));
+            writeIfAny(json, "until", wait.getUntil() == 0 ? "" : time(wait.getUntil()));
+            writeIfAny(json, "by", wait.getEnd().getBy());
         }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));
@@ -153,6 +162,10 @@ final class CloudEvents {
 
     private static void writeRaw(JsonGenerator json, JsonBuffer fields) {
         json.writeRaw(new String(fields.toByteArray(), UTF_8));
+    }
+
+    private static String time(long millis) {
+        return ITU.formatUtcMilli(Instant.ofEpochMilli(millis).atOffset(ZoneOffset.UTC));
     }
 
     private static void writeIfAny(JsonGenerator json, String name, String text) {

@@ -184,6 +184,7 @@ final class NodeMetrics {
         set("backlog.orders", shard.and("state", "moving"), (double) backlog.getMoving());
         set("backlog.orders", shard.and("state", "stuck"), (double) backlog.getStuck());
         set("backlog.orders", shard.and("state", "finishing"), (double) backlog.getFinishing());
+        set("backlog.orders", shard.and("state", "waiting"), (double) backlog.getWaiting());
         set("storage.full", shard, (double) backlog.getShardsStorageFull());
         set("backlog.limit", shard, (double) backlog.getLimit());
     }

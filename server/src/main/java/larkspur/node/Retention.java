@@ -9,14 +9,10 @@ import picocli.CommandLine.TypeConversionException;
 public final class Retention implements ITypeConverter<Duration> {
     static final String NEEDS_UNIT = "needs a clear unit, as in 90s, 6min, 12h or 180d";
 
-    static boolean isUnclear(String typed) {
-        return typed.strip().matches("\\d{1,3}(\\.\\d+)?|[\\d.]+\\s*M");
-    }
-
     @Override
     public Duration convert(String typed) {
         try {
-            Checks.require(!isUnclear(typed), "'%s' %s", typed, NEEDS_UNIT);
+            Checks.require(!Durations.lacksClearUnit(typed), "'%s' %s", typed, NEEDS_UNIT);
             return Durations.parse(typed);
         } catch (IllegalArgumentException e) {
             throw new TypeConversionException(e.getMessage());

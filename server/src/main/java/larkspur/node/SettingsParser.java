@@ -52,7 +52,7 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                         : List.of(text.apply(option).split(FounderOptions.COMMA, -1));
         Function<ClusterOption, Duration> time = option -> {
             Checks.require(
-                    !RETENTIONS.contains(option) || !Retention.isUnclear(text.apply(option)),
+                    !RETENTIONS.contains(option) || !Durations.lacksClearUnit(text.apply(option)),
                     "%s %s",
                     option.flag,
                     Retention.NEEDS_UNIT);

@@ -65,9 +65,9 @@ class ClusterTest {
         assertThat(status.at("/nodes/1/replicas/0/leader").isNull()).isTrue();
         assertThat(status.at("/nodes/0/gates/0/calls_per_second").asDouble()).isEqualTo(1.5);
         assertThat(status.get("backlog")).isEqualTo(json("""
-                {"moving": null, "replaying": null, "stuck": null, "finishing": null, "limit": null, "configured_limit": null, "accepted": null, "settled": null,
+                {"moving": null, "replaying": null, "stuck": null, "waiting": null, "finishing": null, "limit": null, "configured_limit": null, "accepted": null, "settled": null,
                  "dead_letters": null, "shards_storage_full": null, "shards_backlog_full": null,
-                 "at_least": {"moving": 3, "replaying": 0, "stuck": 0, "finishing": 0, "limit": 200, "configured_limit": 180, "accepted": 0, "settled": 0, "dead_letters": 0,
+                 "at_least": {"moving": 3, "replaying": 0, "stuck": 0, "waiting": 0, "finishing": 0, "limit": 200, "configured_limit": 180, "accepted": 0, "settled": 0, "dead_letters": 0,
                    "shards_storage_full": 0, "shards_backlog_full": 0},
                  "unanswered_shards": [2]}"""));
     }

@@ -37,8 +37,8 @@ final class OperationChecks {
 
     static void notes(Caller caller) {
         List<String> reasons = caller.calls.role() == Role.PAYMENT
-                ? List.of("cancelled", "dismissed", "erased", "refund")
-                : List.of("cancelled", "dismissed", "erased", "shipment");
+                ? List.of("cancelled", "dismissed", "erased", "passed", "refund", "renewal")
+                : List.of("cancelled", "dismissed", "erased", "passed", "shipment");
         for (String reason : reasons) {
             Call note = caller.calls.note(reason);
             caller.expect("a note", note, "nothing");

@@ -62,7 +62,10 @@ final class Overhead {
     /** Any thread may call it. */
     @SuppressWarnings("FutureReturnValueIgnored")
     void consider(OpenOrder order, SeenOrder seen) {
-        if (order.getOld() || ThreadLocalRandom.current().nextDouble() >= share) {
+        // The time that an order spends in a wait is not the pipeline's.
+        if (order.getOld()
+                || seen.getWaitsCount() > 0
+                || ThreadLocalRandom.current().nextDouble() >= share) {
             return;
         }
         if (!room.tryAcquire()) {

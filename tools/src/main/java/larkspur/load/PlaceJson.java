@@ -26,6 +26,7 @@ final class PlaceJson {
             text(out, "payment_token", place.getPaymentToken());
             address(out, contents.getShipTo());
             claims(out, place.getClaimsList());
+            waits(out, contents.getWaitsList());
             out.writeEndObject();
         }
         return bytes.toByteArray();
@@ -71,6 +72,21 @@ final class PlaceJson {
                         .writeNumberProperty("amount", adjustment.getAmount());
                 text(out, "label", adjustment.getLabel());
                 out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
+    }
+
+    private static void waits(JsonGenerator out, List<Contents.Wait> waits) {
+        if (!waits.isEmpty()) {
+            out.writeArrayPropertyStart("waits");
+            for (Contents.Wait wait : waits) {
+                out.writeStartObject()
+                        .writeStringProperty("name", wait.getName())
+                        .writeStringProperty("before", wait.getBefore())
+                        .writeStringProperty("timeout", wait.getTimeoutMillis() + "ms")
+                        .writeStringProperty("then", wait.getThen())
+                        .writeEndObject();
             }
             out.writeEndArray();
         }

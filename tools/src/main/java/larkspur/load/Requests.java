@@ -41,6 +41,7 @@ public final class Requests {
                 }
                 yield switch (read.getChangeCase()) {
                     case CANCEL -> api.cancel(customer, read.getOrderId());
+                    case PASS -> api.pass(customer, read.getOrderId(), read.getPass(), "");
                     case REFUND -> refund(customer, read.getOrderId(), read.getRefund(), api);
                     case SHIPMENT ->
                         api.addShipment(

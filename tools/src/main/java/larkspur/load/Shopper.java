@@ -103,6 +103,11 @@ final class Shopper {
                                 request.setRead(Read.newBuilder().setOrderId(id).setCancel(true)),
                                 look.throughOtherNode(),
                                 _ -> {});
+                    case PASS ->
+                        call(
+                                request.setRead(Read.newBuilder().setOrderId(id).setPass(look.waitName())),
+                                look.throughOtherNode(),
+                                _ -> {});
                     case PARTIAL_REFUND -> refund(request, id, Math.max(1, total / 2), look);
                     case REFUND -> refund(request, id, 0, look);
                     case SHIPMENT -> addShipment(request, id, "parcel-" + walk % 2, look);

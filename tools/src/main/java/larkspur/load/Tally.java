@@ -46,6 +46,7 @@ final class Tally {
         REFUND,
         SHIPMENT,
         ERASE,
+        PASS,
         SETTLE_OVERHEAD,
         SEND_LAG;
 

@@ -15,7 +15,11 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
     static final Duration LOOKING = Duration.ofSeconds(4);
 
     /** @param after counted from the order's acceptance */
-    record Look(Kind kind, Duration after, boolean throughOtherNode) {
+    record Look(Kind kind, Duration after, boolean throughOtherNode, String waitName) {
+        Look(Kind kind, Duration after, boolean throughOtherNode) {
+            this(kind, after, throughOtherNode, "");
+        }
+
         /** Whether it only reads, and is not the last to. */
         boolean isPoll() {
             return kind.compareTo(Kind.WALK) <= 0 && after.compareTo(LOOKING) < 0;
@@ -34,6 +38,8 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
         /** Several small pages, by their cursors. */
         WALK,
         CANCEL,
+        /** Somebody passes one of its waits. */
+        PASS,
         /** Half of the total. */
         PARTIAL_REFUND,
         /** All that is left. */

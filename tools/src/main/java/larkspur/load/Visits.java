@@ -138,7 +138,20 @@ final class Visits {
             SharedStateDiscreteSampler ranks = skus.withUniformRandomProvider(random);
             MarketplaceOrders.enrich(place, () -> line("SKU-" + ranks.sample(), random.nextInt(1, 25)), random);
         }
-        return new Visit(customer, place.build(), duplicateAfter(random), looks(random));
+        Optional<Duration> duplicateAfter = duplicateAfter(random);
+        List<Visit.Look> looks = looks(random);
+        for (Workload.Wait wait : workload.waits()) {
+            if (random.nextDouble() < wait.share()) {
+                place.getContentsBuilder().addWaits(wait.terms());
+                if (random.nextDouble() < wait.passedShare()) {
+                    Duration after = Duration.ofMillis(
+                            random.nextLong(1 + wait.passedWithin().toMillis()));
+                    looks.add(new Visit.Look(
+                            Visit.Kind.PASS, after, false, wait.terms().getName()));
+                }
+            }
+        }
+        return new Visit(customer, place.build(), duplicateAfter, looks);
     }
 
     private List<Contents.Line> lines(UniformRandomProvider random) {

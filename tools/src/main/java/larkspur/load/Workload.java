@@ -3,6 +3,7 @@ package larkspur.load;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import larkspur.load.v1.Contents;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,6 +32,7 @@ record Workload(
         double undeliverableShare,
         Reads reads,
         JsonNode latencyMs,
+        List<Wait> waits,
         List<Mark> marks,
         List<Step> timeline) {
 
@@ -42,6 +44,9 @@ record Workload(
 
     /** Singles out a share of the orders, or the one with a number, counted from 1. What is empty or 0 is not used. */
     record Mark(double share, int order, String tokenPrefix, String skuPrefix, String customer, int basketBytes) {}
+
+    /** A wait that a share of the orders have. A share of those are passed within some time of their acceptance, and the rest time out. */
+    record Wait(double share, Contents.Wait terms, double passedShare, Duration passedWithin) {}
 
     record Step(Duration at, Action action) {}
 

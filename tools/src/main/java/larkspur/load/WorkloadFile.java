@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import larkspur.load.Workload.Action;
 import larkspur.load.Workload.Mark;
 import larkspur.load.Workload.Simulator;
 import larkspur.load.Workload.Step;
+import larkspur.load.v1.Contents;
 import larkspur.simulators.ControlCheck;
 import larkspur.simulators.Provider;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class WorkloadFile {
             "flash-etag",
             "shop",
             "after-sales",
+            "olist",
             "payment-refusing",
             "payment-hanging",
             "fragile-return",
@@ -151,6 +154,7 @@ final class WorkloadFile {
                 "undeliverable_share",
                 "reads",
                 "latency_ms",
+                "waits",
                 "marks",
                 "timeline");
         double rate = file.get("rate").number(0.01, MOST_RATE);
@@ -181,6 +185,7 @@ final class WorkloadFile {
                 undeliverable,
                 reads(file.get("reads")),
                 file.get("latency_ms").present() ? file.get("latency_ms").object() : JSON.createObjectNode(),
+                file.get("waits").list().stream().map(WorkloadFile::waitIn).toList(),
                 file.get("marks").list().stream().map(WorkloadFile::mark).toList(),
                 file.get("timeline").list().stream()
                         .map(step -> new Step(time(step.get("at"), duration), action(step, rate)))
@@ -226,6 +231,32 @@ final class WorkloadFile {
                 field.get("list_share").share(),
                 field.get("other_node_share").share(),
                 field.get("etag_share").share());
+    }
+
+    private static Workload.Wait waitIn(Field field) {
+        field.only("share", "name", "before", "timeout", "then", "passed_share", "passed_within");
+        Contents.Wait terms = Contents.Wait.newBuilder()
+                .setName(oneOf(
+                        field.get("name"), "[a-z0-9][a-z0-9_-]{0,31}", "a name of small letters, digits and hyphens"))
+                .setBefore(oneOf(
+                        field.get("before"), "payment|stock|shipping|confirm", "payment, stock, shipping or confirm"))
+                .setTimeoutMillis(field.get("timeout").duration().toMillis())
+                .setThen(oneOf(field.get("then"), "pass|cancel", "pass or cancel"))
+                .build();
+        boolean isPassed = field.get("passed_share").present();
+        return new Workload.Wait(
+                field.get("share").share(),
+                terms,
+                isPassed ? field.get("passed_share").share() : 0,
+                isPassed ? field.get("passed_within").duration() : Duration.ZERO);
+    }
+
+    private static String oneOf(Field field, String pattern, String expected) {
+        String word = field.json().asString("").strip().toLowerCase(Locale.ROOT);
+        if (!word.matches(pattern)) {
+            throw field.expected(expected);
+        }
+        return word;
     }
 
     private static Mark mark(Field field) {

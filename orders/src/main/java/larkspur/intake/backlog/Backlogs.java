@@ -29,9 +29,20 @@ public final class Backlogs {
     /** Loans even out only roughly, so a shard stops asking when it lacks no more than this part of its share. */
     private static final int FORGONE_PART = 64;
 
+    /** Timeouts fill a shard only up to this many orders on their way, which is about what a sale has. */
+    private static final int TIMEOUT_WINDOW = 1024;
+    /** The bounds of one round of timeouts. A shard has ten rounds a second. */
+    private static final int FEWEST_TIMEOUTS = 5;
+
+    private static final int MOST_TIMEOUTS = 100;
+
     public enum Tally {
         PENDING,
         REPLAYING,
+        /** In a wait, with nothing under way. */
+        WAITING,
+        /** Pending after a wait. */
+        RESUMED,
         STUCK_AT_PAYMENT,
         STUCK_AT_STOCK,
         STUCK_AT_SHIPPING,
@@ -116,6 +127,20 @@ public final class Backlogs {
                 : Math.min(JOB_WINDOW * 4L, half) - totals.getFinishing();
     }
 
+    /** How many waiting orders' timeouts may be handled now. New orders come first, and keep half of the limit. */
+    public int roomForTimeouts(Transaction tx) {
+        Totals totals = totals(tx);
+        long busy = moving(totals) + totals.getFinishing();
+        long room =
+                Math.ceilDiv(Math.min(share(tx), allowance(tx)), 2) - Math.max(moving(totals), totals.getFinishing());
+        // A shard that has lent all of its allowance still takes them one at a time.
+        return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - busy, FEWEST_TIMEOUTS, MOST_TIMEOUTS));
+    }
+
+    public static long waiting(Transaction tx) {
+        return totals(tx).getWaiting();
+    }
+
     public Backlog.Builder report(Transaction tx) {
         Totals totals = totals(tx);
         long stuck = totals.getStuckAtPayment() + totals.getStuckAtStock() + totals.getStuckAtShipping();
@@ -127,7 +152,8 @@ public final class Backlogs {
                 .setLimit(share(tx) + owed(tx))
                 .setConfiguredLimit(share(tx))
                 .setAccepted(totals.getAccepted())
-                .setSettled(totals.getAccepted() - moving(totals) - stuck);
+                .setWaiting(totals.getWaiting())
+                .setSettled(totals.getAccepted() - moving(totals) - stuck - totals.getWaiting());
     }
 
     /** The stamp of the order that was accepted last. */
@@ -208,12 +234,18 @@ public final class Backlogs {
                 .setAccepted(report(tx).getSettled() / 2);
         List<Long> pendingStamps = new ArrayList<>();
         childs.forEach((order, tally) -> {
+            if (tally == Tally.WAITING) {
+                return;
+            }
             add(parent, tally, -1);
             add(child, tally, 1).setAccepted(child.getAccepted() + (isSettled(tally) ? 0 : 1));
             if (tally == Tally.PENDING) {
                 pendingStamps.add(order.stamp());
             }
         });
+        long waiting = whole.getWaiting() == 0 ? 0 : WaitingCounts.divide(tx, half);
+        parent.setWaiting(whole.getWaiting() - waiting);
+        child.setWaiting(waiting).setAccepted(child.getAccepted() + waiting);
         parent.setAccepted(whole.getAccepted() - child.getAccepted());
         PendingAges.move(parent, child, pendingStamps);
 
@@ -245,6 +277,8 @@ public final class Backlogs {
         return switch (tally) {
             case PENDING -> totals.setPending(totals.getPending() + delta);
             case REPLAYING -> totals.setReplaying(totals.getReplaying() + delta);
+            case WAITING -> totals.setWaiting(totals.getWaiting() + delta);
+            case RESUMED -> totals.setResumed(totals.getResumed() + delta);
             case STUCK_AT_PAYMENT -> totals.setStuckAtPayment(totals.getStuckAtPayment() + delta);
             case STUCK_AT_STOCK -> totals.setStuckAtStock(totals.getStuckAtStock() + delta);
             case STUCK_AT_SHIPPING -> totals.setStuckAtShipping(totals.getStuckAtShipping() + delta);
@@ -258,7 +292,7 @@ public final class Backlogs {
     }
 
     private static long moving(Totals totals) {
-        return totals.getPending() + totals.getReplaying();
+        return totals.getPending() + totals.getReplaying() + totals.getResumed();
     }
 
     private static Totals totals(Transaction tx) {

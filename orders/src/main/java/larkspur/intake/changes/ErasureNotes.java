@@ -49,7 +49,8 @@ public final class ErasureNotes {
                         row.getCurrency(),
                         row.getFree(),
                         List.of(),
-                        Reason.NO_REASON));
+                        Reason.NO_REASON,
+                        ByteString.EMPTY));
     }
 
     static void noted(Transaction tx, OrderRef order) {

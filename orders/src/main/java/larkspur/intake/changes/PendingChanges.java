@@ -7,6 +7,7 @@ import larkspur.intake.orders.OrderState;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PendingChange.Kind;
 import larkspur.intake.v1.Shipment;
+import larkspur.intake.v1.Wait;
 
 /** Shows the changes that wait for a provider's note. They take effect unasked, so somebody who could not see one would make it twice. */
 public final class PendingChanges {
@@ -15,6 +16,7 @@ public final class PendingChanges {
     public static boolean anyIn(OrderState state) {
         return state.trouble.wish() != null
                 || !state.wishedShipments.isEmpty()
+                || (state.hasWaits() && state.waits.getWaitsList().stream().anyMatch(Wait::getAwaitsNote))
                 || (!state.refunds.isEmpty() && !wishedRefunds(state).isEmpty());
     }
 
@@ -46,6 +48,11 @@ public final class PendingChanges {
         for (Shipment shipment : state.wishedShipments) {
             view.addPendingChangesBuilder().setKind(Kind.SHIPMENT).setShipment(shipment);
         }
+        state.waits.getWaitsList().stream()
+                .filter(Wait::getAwaitsNote)
+                .forEach(wait -> view.addPendingChangesBuilder()
+                        .setKind(Kind.PASS)
+                        .setWait(wait.getTerms().getName()));
         return view.build();
     }
 

@@ -13,9 +13,10 @@ import larkspur.intake.recovery.Withholding;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Refusal;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 
-/** The parts of an order that an erasure removes: the address, the return URL, all metadata, the refunds' reasons, and the payment token's digest. */
+/** The parts of an order that an erasure removes: the address, the return URL, all metadata, the refunds' reasons, the notes of passes, and the payment token's digest. */
 public final class PersonalData {
     private PersonalData() {}
 
@@ -41,6 +42,7 @@ public final class PersonalData {
             order.changeVisibly(state -> {
                 state.erased = true;
                 state.refunds = removedFrom(state.refunds);
+                state.waits = Waits.withoutNotes(state.waits);
             });
             ClientKeys.forgetContent(order.tx(), order.ref(), order.state().keyDigest);
         }
@@ -53,16 +55,18 @@ public final class PersonalData {
     /** An archived row as {@link #erase} would leave it. A restored shard may read this one, so its version rises too. */
     public static ByteString removedFromRow(ByteString encoded) {
         OrderRow row = Bytes.decode(OrderRow.parser(), encoded);
-        return row.getErased()
-                ? encoded
-                : row.toBuilder()
-                        .setBasket(removedFrom(row.getBasket()))
-                        .clearRefunds()
-                        .addAllRefunds(removedFrom(row.getRefundsList()))
-                        .setErased(true)
-                        .setVersion(row.getVersion() + 1)
-                        .build()
-                        .toByteString();
+        if (row.getErased()) {
+            return encoded;
+        }
+        OrderRow.Builder erased = row.toBuilder()
+                .setBasket(removedFrom(row.getBasket()))
+                .clearRefunds()
+                .addAllRefunds(removedFrom(row.getRefundsList()))
+                .setErased(true)
+                .setVersion(row.getVersion() + 1);
+        return (row.hasWaits() ? erased.setWaits(Waits.withoutNotes(row.getWaits())) : erased)
+                .build()
+                .toByteString();
     }
 
     public static ByteString removedFrom(ByteString basket) {

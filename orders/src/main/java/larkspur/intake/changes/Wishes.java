@@ -1,5 +1,6 @@
 package larkspur.intake.changes;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -58,7 +59,7 @@ public final class Wishes {
             case CANCEL -> order.getStatus() == Status.CANCELLED;
             case DISMISS ->
                 order.getHistoryList().stream().anyMatch(entry -> HistoryEntries.outcomeOf(entry) == Outcome.DISMISSED);
-            case REPLAY, STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED -> true;
+            case REPLAY, STOP, ERASE, REFUND, SHIP, PASS, RECOVER, UNRECOGNIZED -> true;
         };
     }
 
@@ -81,7 +82,8 @@ public final class Wishes {
                 PackedBasket.currency(order.subject().body()),
                 state.free,
                 wishOf(order).steps(),
-                wishOf(order).reason()));
+                wishOf(order).reason(),
+                ByteString.EMPTY));
     }
 
     /** The other provider's answer comes to an order that has no wish any more. */
@@ -94,7 +96,7 @@ public final class Wishes {
     }
 
     /** The request is asked again when the order changes, for as long as it may wait. */
-    static Reply.Builder awaitNote(StoredOrder order) {
+    public static Reply.Builder awaitNote(StoredOrder order) {
         order.awaitChange();
         return Storefront.refuse(Refusal.NOT_NOTED);
     }
@@ -104,8 +106,8 @@ public final class Wishes {
         switch (wish.decision()) {
             case CANCELLED -> OrderSaga.advance(order, new Fact.Cancelled(wish.reason()));
             case DISMISSED -> dismiss(order, wish.steps());
-            case REFUND, SHIPMENT, ERASED ->
-                throw new IllegalStateException("refunds, shipments and erasures keep their own wishes");
+            case REFUND, SHIPMENT, ERASED, PASSED, RENEWAL ->
+                throw new IllegalStateException(wish.decision().word() + " is no wish of the whole order");
         }
     }
 

@@ -89,7 +89,7 @@ public final class Lifecycle {
             case Ending _, FoundShort _ -> order.isUndecided();
             case Captured _ -> !order.free && order.charge != Charge.CHARGED;
             case Reached(Step step) -> step.getNumber() > order.step.getNumber();
-            case Stuck _ -> order.isMoving();
+            case Stuck _ -> order.isUnderWay();
             case CaptureFailed _ -> order.charge == Charge.CHARGING;
             case CaptureResumed _ -> order.charge == Charge.FAILED;
             // Payment forgets a hold whose void was dismissed, and would then say that it has none.
@@ -175,12 +175,7 @@ public final class Lifecycle {
             case CaptureResumed _ -> order.charge = Charge.CHARGING;
             case Dismissed(List<Step> steps) -> dismiss(order, steps, at);
 
-            case RenewalBegan(Renewal renewal) -> {
-                order.replays = order.replays.renewing(renewal);
-                order.trouble = order.trouble.withParkedClean(false);
-                Attempts.carryOn(order);
-                resume(order, Step.PAYMENT);
-            }
+            case RenewalBegan(Renewal renewal) -> beginRenewal(order, renewal, at);
             case HoldRenewed hold -> renew(order, hold);
             case HoldReleased _ -> {
                 History.add(order, Step.PAYMENT, Outcome.HOLD_RELEASED, at);
@@ -257,11 +252,12 @@ public final class Lifecycle {
         order.retries = order.retries.withoutNextAttempt();
         order.trouble = order.trouble.withParkedClean(false);
         order.replays = order.replays.withMayRenew(false);
+        spendRenewal(order);
     }
 
     private static void park(OrderState order, Parked parked, long at) {
         reach(order, parked.step());
-        if (order.isMoving()) {
+        if (order.isUnderWay()) {
             stick(order, parked.reason(), at);
         }
         if (!order.isRenewing() && parked.step() == order.step) {
@@ -296,6 +292,25 @@ public final class Lifecycle {
         }
     }
 
+    /** Payment makes one hold in each replay, so a renewal that only a wait has called for counts as one. */
+    private static void beginRenewal(OrderState order, Renewal renewal, long at) {
+        if (order.hasWaits() && !order.replays.mayRenew()) {
+            History.add(order, order.step, Outcome.REPLAYED, at);
+            order.replays = order.replays.next();
+        }
+        spendRenewal(order);
+        order.replays = order.replays.renewing(renewal);
+        order.trouble = order.trouble.withParkedClean(false);
+        Attempts.carryOn(order);
+        resume(order, Step.PAYMENT);
+    }
+
+    private static void spendRenewal(OrderState order) {
+        if (order.waits.getMayRenew()) {
+            order.waits = order.waits.toBuilder().clearMayRenew().build();
+        }
+    }
+
     private static void renew(OrderState order, HoldRenewed hold) {
         order.paymentReference = hold.reference();
         if (order.isFinal()) {
@@ -305,7 +320,7 @@ public final class Lifecycle {
         order.hold = Hold.HELD;
         order.holdExpiresAt = hold.holdExpiresAt();
         order.replays = order.replays.resumed().withoutRenewal();
-        if (order.isMoving()) {
+        if (order.isUnderWay()) {
             Attempts.carryOn(order);
         }
     }

@@ -12,6 +12,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Wait;
 
 /**
  * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
@@ -40,6 +41,9 @@ final class Milestones {
             }
             if (passes(before, reached, Step.STOCK)) {
                 events.add(event(Kind.STOCK_RESERVED));
+            }
+            for (int place = 0; place < after.waits.getWaitsCount(); place++) {
+                addNews(before, after.waits.getWaits(place), events);
             }
             if (after.status != before.status) {
                 events.add(newStatus(after, reached));
@@ -84,6 +88,18 @@ final class Milestones {
         if (!Refunds.isOpen(refund)) {
             events.add(event(refund.getStatus() == Refund.Status.REFUNDED ? Kind.REFUND_PAID : Kind.REFUND_FAILED)
                     .setRefund(told.toBuilder().setProviderReference(refund.getProviderReference())));
+        }
+    }
+
+    private static void addNews(OrderState before, Wait wait, List<FeedEvent.Builder> events) {
+        boolean isNew = before.waits.getWaitsList().stream()
+                .noneMatch(was -> was.getTerms().equals(wait.getTerms()) && was.getState() == wait.getState());
+        Wait.Builder told = Wait.newBuilder().setTerms(wait.getTerms());
+        if (isNew && wait.getState() == Wait.State.OPEN) {
+            events.add(event(Kind.WAIT_OPENED).setWait(told.setUntil(wait.getUntil())));
+        } else if (isNew && wait.getState() == Wait.State.PASSED) {
+            events.add(event(Kind.WAIT_PASSED)
+                    .setWait(told.setEnd(wait.getEnd().toBuilder().clearNote())));
         }
     }
 

@@ -21,6 +21,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
@@ -48,7 +49,10 @@ public final class LostOrders {
             StoredOrder order = StoredOrder.get(tx, ref);
             if (gotBasket) {
                 // It may have been shown without its basket.
-                order.changeUnseen(state -> state.version++);
+                order.changeUnseen(state -> {
+                    state.version++;
+                    state.waits = state.erased ? Waits.withoutNotes(archived.getWaits()) : archived.getWaits();
+                });
             }
             takeChanges(order, archived);
         } catch (UnreadableException _) {

@@ -35,6 +35,8 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.RecoveredWaits;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
@@ -104,6 +106,9 @@ final class RecoveredOrder {
                     .withMayRenew(false);
         });
 
+        if (!stored.isFinal()) {
+            RecoveredWaits.takePasses(order, ledger);
+        }
         Ruling.endingOf(stored, ledger)
                 .filter(ending -> ending.status() != stored.status)
                 .ifPresent(this::end);
@@ -118,7 +123,7 @@ final class RecoveredOrder {
         } else {
             keepOpen();
         }
-        if (!upgrade) {
+        if (!upgrade && (toCancel || !hasOnlyWaited())) {
             Restored.markHistory(order);
             if (stored.status == Status.STUCK) {
                 order.announceIfStuck();
@@ -128,6 +133,7 @@ final class RecoveredOrder {
             recoverDispatch();
         }
         announce();
+        RecoveredWaits.resume(order);
 
         boolean unasked = toCancel && !order.awaitsNote();
         if (unasked) {
@@ -146,6 +152,7 @@ final class RecoveredOrder {
     private void end(Fact.Ending ending) {
         if (stored.isFinal()) {
             order.apply(new Fact.Reopened());
+            RecoveredWaits.takePasses(order, ledger);
         }
         dropLettersAndWish();
         reach(furthestStep());
@@ -157,7 +164,8 @@ final class RecoveredOrder {
 
     /** The furthest that any history can have shown. Each effect counts, even one that has been undone, since its answer may have come. */
     private Step furthestStep() {
-        Step unreserved = ledger.holdsMade() > 0 || stored.free ? Step.STOCK : Step.PAYMENT;
+        boolean waived = stored.free && !Waits.holdsBack(order.state(), Step.PAYMENT);
+        Step unreserved = ledger.holdsMade() > 0 || waived ? Step.STOCK : Step.PAYMENT;
         Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : unreserved;
         return stored.isFinal() || shown.getNumber() > stored.step.getNumber() ? shown : stored.step;
     }
@@ -282,7 +290,10 @@ final class RecoveredOrder {
                 .filter(made -> made != Effect.HOLD || !stored.free)
                 .forEach(made -> plans.onLatest(made, Action.KEEP));
         reachOpen(due);
-        if (upgrade && stored.isMoving()) {
+        RecoveredWaits.findPlace(order, ledger);
+        if (order.state().isHeldBack()) {
+            keepWaiting();
+        } else if (upgrade && stored.isMoving()) {
             DeadLetters.removeAll(order);
             // An order that has been failing at this step says why until its next call is answered.
             order.change(state -> {
@@ -292,6 +303,23 @@ final class RecoveredOrder {
             plans.call(Effect.of(due));
         } else {
             park(due);
+        }
+    }
+
+    private boolean hasOnlyWaited() {
+        return RecoveredWaits.hasOnlyWaited(stored, order.state(), ledger);
+    }
+
+    /** The step that waits has not begun, so the letter is intake's own. The waits run on while the order is parked. */
+    private void keepWaiting() {
+        plans.keep(Effect.BOOKING);
+        DeadLetters.removeAll(order);
+        if (!hasOnlyWaited()) {
+            boolean wasLeftStuck = stored.status == Status.STUCK && !note.getWentOn();
+            Reason reason = wasLeftStuck ? stored.reason : Restored.reason(order.tx());
+            DeadLetters.file(order, Step.DONE, reason, Restored.ERROR, false);
+            order.changeUnseen(state -> state.reason = reason);
+            order.apply(new Fact.Stuck(reason));
         }
     }
 
@@ -348,13 +376,20 @@ final class RecoveredOrder {
         order.change(state -> state.trouble = state.trouble.withoutWish());
     }
 
+    /** Payment needs the token that a wait had kept from it, unless the order still waits there. */
+    private String paymentToken() {
+        boolean wasWithheld = !stored.waits.getPaymentToken().isEmpty();
+        boolean isWithheld = order.state().isHeldBack() && order.state().gate() == Step.PAYMENT;
+        return wasWithheld && !isWithheld ? stored.waits.getPaymentToken() : note.getPaymentToken();
+    }
+
     private void announce() {
         OrderState state = order.state();
         order.publish(new OrderRecovered(plans.outcome(order.tx())
                 .setTotal(state.total)
                 .setCurrency(order.currency())
                 .setKeyDigest(order.acceptance())
-                .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(note.getPaymentToken()))
+                .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(paymentToken()))
                 .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())
                 .setFree(state.free)
@@ -362,6 +397,6 @@ final class RecoveredOrder {
         // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do
         // on a new ending, but a service that has been added may act on it.
         boolean isNews = state.status != stored.status && state.status != Status.REJECTED;
-        OrderSaga.ask(order, Lifecycle.owed(state) & (isNews ? ~0 : Lifecycle.DISPATCH), false);
+        OrderSaga.ask(order, Lifecycle.owed(state) & (isNews ? ~0 : Lifecycle.DISPATCH), null);
     }
 }

@@ -47,7 +47,7 @@ final class Ruling {
         if (ledger.wasUndoneAtWarehouse() && stored.status != Status.REJECTED) {
             return Optional.of(new Fact.Cancelled(Reason.NO_REASON));
         }
-        if (ledger.standing(Effect.BOOKING).isPresent() || stored.status == Status.CONFIRMED) {
+        if (ledger.isBookedAndPassed() || stored.status == Status.CONFIRMED) {
             return Optional.of(confirmation(ledger));
         }
         // Only a finished order can be erased, and the providers have deleted the calls that say how this one ended.

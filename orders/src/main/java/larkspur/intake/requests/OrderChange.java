@@ -21,6 +21,7 @@ public interface OrderChange {
                     case REFUND -> new RefundRequest(request);
                     case ADD_SHIPMENT -> new ShipmentRequest(request);
                     case RETURNED_REFUND -> new ReturnedRefundRequest(request);
+                    case PASS_WAIT -> new PassRequest(request);
                     default -> null;
                 });
     }

@@ -12,6 +12,7 @@ import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Attempts;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Message;
 
 /** Decides what the news of a booked shipment does: it confirms the order, waits for the provider's time, or is parked. */
@@ -30,6 +31,9 @@ final class Bookings {
             return;
         }
         Message news = Objects.requireNonNull(work.cause());
+        if (Waits.holdBack(order, news, booked.holdExpiresAt())) {
+            return;
+        }
         // Fresh news may have overtaken payment's, and news that was set aside may be older than a renewal.
         boolean trustsOrder = order.state().holdExpiresAt != 0 && (news.isRepeated() || booked.holdExpiresAt() == 0);
         long expiresAt = trustsOrder ? order.state().holdExpiresAt : booked.holdExpiresAt();

@@ -38,7 +38,7 @@ public final class OperatorCommands {
             case REPLAY -> replay(order, paymentToken, by);
             case CANCEL -> cancel(order, by);
             case DISMISS -> dismiss(order, by);
-            case STOP, ERASE, REFUND, SHIP, RECOVER, UNRECOGNIZED ->
+            case STOP, ERASE, REFUND, SHIP, PASS, RECOVER, UNRECOGNIZED ->
                 throw new IllegalArgumentException(verb + " is nothing to do to an order");
         };
     }

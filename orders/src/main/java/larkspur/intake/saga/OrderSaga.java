@@ -51,10 +51,14 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.Passes;
+import larkspur.intake.waits.Timeouts;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Message;
 import larkspur.spi.Transaction;
 import larkspur.spi.UnreadableException;
 import larkspur.spi.v1.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The saga as intake sees it. Each event becomes a {@link Fact}, {@link Lifecycle} moves the order by it, and intake publishes whatever
@@ -80,6 +84,8 @@ import larkspur.spi.v1.Envelope;
  * stuck ◀──────────────── StepParked, from any step that has spent its retry budget
  * Replayed ─────────────▶ that step goes on, after a new hold if the old one is at its end
  * </pre>
+ *
+ * An order may also have {@link Waits} before any step, or before its confirmation.
  */
 public final class OrderSaga {
     /** An order can't end, or read stuck, without these. */
@@ -101,7 +107,7 @@ public final class OrderSaga {
                 PaymentAuthorized.class,
                 (order, held) -> advance(order, new Fact.Authorized(held.holdExpiresAt(), held.reference())));
         on(PaymentWaived.class, (order, _) -> advance(order, new Fact.Reached(Step.STOCK)));
-        on(StockReserved.class, (order, _) -> advance(order, RESERVED));
+        on(StockReserved.class, OrderSaga::reserved);
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(DispatchAnswered.class, Dispatches::answered);
@@ -117,7 +123,7 @@ public final class OrderSaga {
         on(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
         onFresh(HoldReleased.class, (order, _) -> advance(order, new Fact.HoldReleased()));
 
-        on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
+        on(Noted.class, OrderSaga::noted);
         on(RefundAnswered.class, Refunds::answered);
         on(ShipmentNoted.class, Shipments::noted);
 
@@ -141,6 +147,7 @@ public final class OrderSaga {
     public static void advance(StoredOrder order, Fact fact) {
         int owedBefore = Lifecycle.owed(order.state());
         boolean wasMoving = order.state().isMoving();
+        Step from = order.state().hasWaits() ? Waits.lastStarted(order.state()) : Step.PAYMENT;
         order.apply(fact);
         int owed = Lifecycle.owed(order.state()) & ~owedBefore;
         if ((owed & Lifecycle.UNDOING) != 0) {
@@ -148,15 +155,16 @@ public final class OrderSaga {
             order.tx().takeParked(order.subject().key());
         }
         // Only a cancellation can end an order while a step is at work on it.
-        ask(order, owed, wasMoving && order.status() == Status.CANCELLED);
+        ask(order, owed, wasMoving && order.status() == Status.CANCELLED ? from : null);
+        Waits.proceed(order);
     }
 
     /**
      * Publishes the events for these bits of {@link Lifecycle#owed}.
      *
-     * @param moving see {@link OrderCancelled}
+     * @param stopFrom the first step to stop, or null if none is at work on the order
      */
-    public static void ask(StoredOrder order, int owed, boolean moving) {
+    public static void ask(StoredOrder order, int owed, @Nullable Step stopFrom) {
         if ((owed & Lifecycle.CAPTURE) != 0) {
             order.publish(new OrderConfirmed(order.state().total, order.currency()));
         }
@@ -164,24 +172,38 @@ public final class OrderSaga {
             order.publish(new DispatchWanted(0));
         }
         if ((owed & Lifecycle.UNDOING) != 0) {
-            order.publish(new OrderCancelled(moving));
+            order.publish(stopFrom == null ? new OrderCancelled(false) : new OrderCancelled(true, stopFrom));
         }
     }
 
     /** Intake itself could not handle an event. */
     public static void parkedHere(Transaction tx, Message event, String error) {
         StoredOrder order = StoredOrder.get(tx, event.subject());
-        // A cancellation is the way out for an order whose events fail. An open order has no other note, so the type
-        // says all.
-        if (event.type() == Events.typeOf(Noted.class) && order.state().wishes(Decision.CANCELLED)) {
+        // A cancellation is the way out for an order whose events fail.
+        if (event.type() == Events.typeOf(Noted.class)
+                && order.state().wishes(Decision.CANCELLED)
+                && isOfCancellation(order, event)) {
             Wishes.carryOut(order);
             return;
         }
         Events.refuseToParkNote(event);
         DeadLetters.file(order, Step.DONE, Reason.PROCESSING_ERROR, error, false);
-        if (DECISIVE.contains(event.type()) && !isStale(order, event.replay())) {
+        if (isDecisive(order.state(), event.type()) && !isStale(order, event.replay())) {
             advance(order, new Fact.Stuck(Reason.PROCESSING_ERROR));
         }
+    }
+
+    /** Only an order with waits has other notes while it is open, so for the rest the event need not even be readable. */
+    private static boolean isOfCancellation(StoredOrder order, Message noted) {
+        return !order.state().hasWaits() || ((Noted) Events.open(noted)).decision() == Decision.CANCELLED;
+    }
+
+    /** A step that has waits before it is started by intake, which must first hear that the step before is done. */
+    private static boolean isDecisive(OrderState order, int type) {
+        boolean paid = type == Events.typeOf(PaymentAuthorized.class) || type == Events.typeOf(PaymentWaived.class);
+        return DECISIVE.contains(type)
+                || (paid && order.awaitsRelease(Step.STOCK))
+                || (type == Events.typeOf(StockReserved.class) && order.awaitsRelease(Step.SHIPPING));
     }
 
     /** The dead letter that an event would file, if it can be read. */
@@ -215,6 +237,24 @@ public final class OrderSaga {
 
     private static boolean isStale(StoredOrder order, int replay) {
         return replay < order.state().replays.resumedIn();
+    }
+
+    private static void reserved(StoredOrder order, StockReserved reserved) {
+        // This event may have overtaken payment's, and after a wait it is intake that tells shipping the expiry.
+        if (order.state().hasWaits()
+                && order.state().holdExpiresAt == 0
+                && !order.state().isFinal()) {
+            order.changeUnseen(state -> state.holdExpiresAt = reserved.holdExpiresAt());
+        }
+        advance(order, RESERVED);
+    }
+
+    private static void noted(StoredOrder order, Noted noted) {
+        switch (noted.decision()) {
+            case PASSED -> Passes.noted(order, noted.number());
+            case RENEWAL -> Timeouts.renewalNoted(order);
+            default -> Wishes.noted(order, noted.decision());
+        }
     }
 
     private static void captured(StoredOrder order) {

@@ -36,7 +36,7 @@ import larkspur.spi.v1.Envelope;
  * Takes up all that an order has parked. If it would go on to reserve, book or confirm on a hold that is running out, payment
  * first renews that, and the rest of the replay waits in the order's state. A replay that finds out only later renews it then.
  */
-final class Replays {
+public final class Replays {
     private Replays() {}
 
     /** @param paymentToken a new one with which to authorize a failed capture again, or "" */
@@ -128,12 +128,13 @@ final class Replays {
 
     /** Whether a step that finds the hold at its end gets a new one. */
     static boolean mayRenew(StoredOrder order) {
-        return order.state().replays.mayRenew()
+        OrderState state = order.state();
+        return (state.replays.mayRenew() || (state.waits.getMayRenew() && state.isUndecided()))
                 && order.state().trouble.letters().isEmpty();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
-    static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
+    public static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
         OrderSaga.advance(
                 order,
                 new Fact.RenewalBegan(new Renewal(

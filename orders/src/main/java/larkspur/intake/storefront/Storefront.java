@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Claim;
+import larkspur.events.v1.WaitTerms;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.LimitAudit;
@@ -37,6 +38,7 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.waits.Waits;
 import larkspur.platform.ReadRate;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
@@ -114,7 +116,14 @@ public final class Storefront {
             Claims.take(tx, ref, claims);
         }
         StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
+        List<WaitTerms> waits = PackedBasket.waits(request.getBasket());
+        if (!waits.isEmpty()) {
+            Waits.begin(order, waits, order.state().free ? "" : request.getPaymentToken());
+        }
         Order view = order.show(request.getCustomer(), ref.id());
+        if (order.state().isHeldBack()) {
+            return Reply.newBuilder().setOrder(view);
+        }
         checks.start(
                 order,
                 basket,
@@ -178,6 +187,7 @@ public final class Storefront {
         return reply.hasOrder()
                         && reply.getOrder().getRefundsCount() == 0
                         && reply.getOrder().getShipmentsCount() == 0
+                        && reply.getOrder().getWaitsCount() == 0
                         && reply.getOrder().getPendingChangesCount() == 0
                         && mostBytes <= ReadRate.SMALL_BYTES
                 ? mostBytes

@@ -85,6 +85,14 @@ public final class Tables {
 
     /** A timer of their ends, on the time of day. */
     public static final Table<Empty> CLAIM_ENDS = new Table<>('t', Empty.getDefaultInstance()).inSection('e');
+    // Waits. From cluster version 6.
+
+    /** By when they are due on the store's elapsed time, and then order. */
+    public static final Table<Empty> WAIT_TIMEOUTS = new Table<>('b', Empty.getDefaultInstance()).inSection('T');
+
+    /** By bucket. */
+    public static final Table<UInt64Value> WAITING_COUNTS =
+            new Table<>('b', UInt64Value.getDefaultInstance()).inSection('N');
 
     // Operators.
 

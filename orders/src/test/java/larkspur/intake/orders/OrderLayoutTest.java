@@ -22,6 +22,8 @@ import larkspur.intake.v1.OrderAction;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Wait;
+import larkspur.intake.v1.WaitList;
 import larkspur.orders.RulesBench;
 import larkspur.spi.RecordReader;
 import larkspur.spi.RecordWriter;
@@ -190,6 +192,7 @@ class OrderLayoutTest {
                 .withEqualsForType(ByteString::equals, ByteString.class)
                 .withEqualsForType(OrderAction::equals, OrderAction.class)
                 .withEqualsForType(Refund::equals, Refund.class)
+                .withEqualsForType(WaitList::equals, WaitList.class)
                 .withEqualsForType(Shipment::equals, Shipment.class)
                 .withEqualsForType(OrderRow.Letter::equals, OrderRow.Letter.class)
                 .isEqualTo(expected);
@@ -235,6 +238,12 @@ class OrderLayoutTest {
         }
         if (List.of("shipments", "wishedShipments").contains(field.getName())) {
             return List.of(Shipment.newBuilder().setCarrier("DHL").build());
+        }
+        if (field.getName().equals("waits")) {
+            return WaitList.newBuilder()
+                    .addWaits(Wait.newBuilder().setUntil(7))
+                    .setPaymentToken("tok")
+                    .build();
         }
         if (field.getName().equals("actions")) {
             return List.of(OrderAction.newBuilder().setBy("staff:ada").build());

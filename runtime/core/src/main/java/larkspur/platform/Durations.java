@@ -19,6 +19,11 @@ public final class Durations {
         return duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
     }
 
+    /** Whoever writes 7 or 6M for a long time may mean days or months, and not the seconds or minutes that {@link #parse} gives. */
+    public static boolean lacksClearUnit(String typed) {
+        return typed.strip().matches("\\d{1,3}(\\.\\d+)?|[\\d.]+\\s*M");
+    }
+
     /** Throws {@link IllegalArgumentException} if it is no duration. */
     public static Duration parse(String typed) {
         String text = typed.strip().toLowerCase(Locale.ROOT);

@@ -23,12 +23,16 @@ import org.openapitools.client.model.LineUnits;
 import org.openapitools.client.model.NewOrder;
 import org.openapitools.client.model.NewRefund;
 import org.openapitools.client.model.Order;
+import org.openapitools.client.model.Pass;
 import org.openapitools.client.model.Reason;
 import org.openapitools.client.model.RecoveryRequest;
 import org.openapitools.client.model.Service;
 import org.openapitools.client.model.SettingsChange;
 import org.openapitools.client.model.Shipment;
 import org.openapitools.client.model.SplitRequest;
+import org.openapitools.client.model.WaitBefore;
+import org.openapitools.client.model.WaitTerms;
+import org.openapitools.client.model.WaitThen;
 
 /** At least one call of every operation, and the orders and jobs that those calls need. A new route needs a line here. */
 final class Calls {
@@ -43,6 +47,7 @@ final class Calls {
             .addAdjustmentsItem(
                     new Adjustment().kind(Adjustment.KindEnum.DISCOUNT).amount(-3_000_000_000L))
             .putMetadataItem("cart", "7")
+            .addWaitsItem(new WaitTerms().name("grace").before(WaitBefore.SHIPPING).timeout("1s").then(WaitThen.PASS))
             .currency("USD")
             .paymentToken("tok_123")
             .shipTo(new Address()
@@ -115,6 +120,7 @@ final class Calls {
                         "parcel",
                         new Shipment().carrier("DHL").trackingNumber("JD01").addLinesItem(unit),
                         null));
+        add("passWait", api -> api.passWait(CUSTOMER, confirmed, "grace", new Pass().note("Checked")));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
         calls.add(new Call(

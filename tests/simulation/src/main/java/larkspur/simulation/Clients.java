@@ -91,6 +91,12 @@ final class Clients {
         return request;
     }
 
+    static Exchange.Builder passing(SeenOrder order, String wait) {
+        Exchange.Builder request = reading(order);
+        request.getReadBuilder().setPass(wait);
+        return request;
+    }
+
     static Exchange.Builder erasing(String customer) {
         return Exchange.newBuilder().setCustomer(customer).setErase(true);
     }

@@ -206,7 +206,7 @@ final class Closing {
     private void checkBacklog(long orders) {
         JsonNode backlog = backlog(world);
         if (backlog.get("accepted").asLong() != orders
-                || Stream.of("moving", "stuck", "finishing", "dead_letters")
+                || Stream.of("moving", "stuck", "waiting", "finishing", "dead_letters")
                         .anyMatch(count -> backlog.get(count).asLong() != 0)) {
             failures.add("With " + orders + " orders listed, the backlog reads " + backlog);
         }

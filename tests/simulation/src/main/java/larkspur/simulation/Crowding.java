@@ -18,7 +18,8 @@ final class Crowding {
         for (Exchange exchange : history) {
             for (SeenOrder order : exchange.getOrdersList()) {
                 from.merge(order.getId(), exchange.getAnsweredMicros(), Math::min);
-                if (order.getStatus().equals("pending")) {
+                // An order that leaves a wait comes back into the backlog whatever the limit.
+                if (order.getStatus().equals("pending") && order.getWaitsCount() == 0) {
                     until.merge(order.getId(), exchange.getSentMicros(), Math::max);
                 }
             }

@@ -28,6 +28,9 @@ import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.StoredFence;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.KeyRow;
+import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
+import larkspur.platform.ShardRange;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -332,6 +335,19 @@ final class Leaders {
                 }
                 if (findsItsProviderDown(term, service)) {
                     left.add(id + " still finds its provider down");
+                }
+                if (tables.containsKey('T') && service.equals("intake")) {
+                    // A split leaves each half the other's rows until they are due.
+                    ByteString timeouts = firstByte(service, 'b').concat(Bytes.ofByte('T'));
+                    ShardRange own = new ShardMap(plan.shards(), count).rangeOf(shard);
+                    scan(
+                            term,
+                            service,
+                            'b',
+                            (key, _) -> !key.startsWith(timeouts)
+                                    || !own.contains(Buckets.of(
+                                            new OrderRef(key.substring(timeouts.size() + Long.BYTES)).customer()))
+                                    || !left.add(id + " still has waits that will time out"));
                 }
                 if (tables.containsKey('T')) {
                     for (ByteString table : List.of(Bytes.ofByte(SlotLog.TABLE), Bytes.ofByte(SlotLog.LARGE_BODIES))) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -42,6 +43,7 @@ final class Shoppers {
     private final List<Exchange.Builder> orders = new ArrayList<>();
     private IntFunction<String> keys = key -> PLAIN_KEY + key;
     private @Nullable Checkouts checkouts;
+    private Optional<Reviewers> reviewers = Optional.empty();
     private int baskets;
     private long walks;
     private boolean placing = true;
@@ -112,6 +114,11 @@ final class Shoppers {
         secondThoughts.extendChanges(checkouts::extend);
     }
 
+    /** From now on many orders have waits. */
+    void askForWaits() {
+        reviewers = Optional.of(new Reviewers(loop, dice, clients, () -> placing));
+    }
+
     static boolean isDated(String key) {
         return !key.startsWith(PLAIN_KEY);
     }
@@ -152,6 +159,7 @@ final class Shoppers {
         if (checkouts != null) {
             checkouts.extend(place);
         }
+        reviewers.ifPresent(each -> each.addWaits(place.getContentsBuilder()));
         orders.add(order);
         place(order, 0);
         if (dice.chance(0.25)) {
@@ -187,6 +195,7 @@ final class Shoppers {
             if (answered.getOrdersCount() > 0) {
                 look(answered.getOrders(0), dice.between(1, MOST_LOOKS));
                 secondThoughts.about(answered.getOrders(0));
+                reviewers.ifPresent(each -> each.about(answered.getOrders(0)));
             } else if (answered.getHttpStatus() != 422 && resends < MOST_RESENDS && dice.chance(0.9)) {
                 loop.schedule(dice.millis(1, 3000), () -> place(order, resends + 1));
             }

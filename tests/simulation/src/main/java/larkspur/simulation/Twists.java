@@ -64,6 +64,10 @@ final class Twists {
         if (Extra.CHECKOUTS.isIn(seed)) {
             world.shoppers.useCheckouts();
         }
+
+        if (Extra.WAITS.isIn(seed) && !Extra.UPGRADE.isIn(seed)) {
+            world.shoppers.askForWaits();
+        }
         boolean shortHolds = dice.chance(0.25);
         if (shortHolds) {
             world.story.count("runs with short holds", 1);

@@ -40,6 +40,12 @@ class FeedTest {
         assertThat(differencesAfterStorm(seed, new Topic(seed))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {128_000_000_001L, 128_000_000_002L, 128_000_000_003L})
+    void theTopicTellsOfEachWaitThatOpensOrIsPassed(long seed) {
+        assertThat(differencesAfterStorm(seed, new Topic(seed))).isEmpty();
+    }
+
     @Test
     void eventsThatWaitWhileTheirShardSplitsAreSentByTheHalfThatOwnsThem() {
         withFeed((shop, topic) -> {
@@ -625,6 +631,9 @@ class FeedTest {
             played.add(world);
             topic.standIn(world);
             topic.failingShare = 0.2;
+            if (Extra.WAITS.isIn(seed)) {
+                world.shoppers.askForWaits();
+            }
             world.splits.start();
             Run.weather(world);
             world.splits.end();

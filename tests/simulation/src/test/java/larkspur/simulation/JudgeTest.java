@@ -86,6 +86,41 @@ class JudgeTest {
         });
     }
 
+    /** The history lacks the pass, so the order seems to have gone on by itself. */
+    @Test
+    void noCallMayFollowAWaitThatNobodyHasPassed() {
+        assertFails(
+                "nobody had passed it, and yet a provider got",
+                shop -> shop.post(Clients.pathOf(waitingOrder(shop)) + "/waits/grace/pass", "{}"));
+    }
+
+    @Test
+    void aWaitMayNeitherReopenNorTimeOutEarly() {
+        Map.<String, UnaryOperator<SeenOrder.Builder>>of(
+                        "went from passed to open",
+                                seen -> seen.setWaits(
+                                        0, seen.getWaits(0).toBuilder().setState("open")),
+                        "no wait that cancels it can have timed out",
+                                seen -> seen.setStatus("cancelled").setReason("wait_timed_out"))
+                .forEach((finding, lie) -> assertFails(finding, shop -> {
+                    SeenOrder order = waitingOrder(shop);
+                    shop.decide(Clients.passing(order, "grace"));
+                    falsify(shop, readLater(shop, order), lie);
+                }));
+    }
+
+    private static SeenOrder waitingOrder(Shop shop) {
+        Exchange.Builder request = shop.world.shoppers.newOrder("customer-1");
+        request.getPlaceBuilder()
+                .getContentsBuilder()
+                .addWaitsBuilder()
+                .setName("grace")
+                .setBefore("shipping")
+                .setTimeoutMillis(3_600_000)
+                .setThen("cancel");
+        return shop.ask(request).getOrders(0);
+    }
+
     @Test
     void anOrderOfTheCopyMayNotLoseItsBasket() {
         assertFails("P1 ", shop -> {

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.feed.Destination;
@@ -138,6 +139,7 @@ final class Topic implements Plant {
             String story = events.stream()
                     .filter(event -> !event.hasRefund()
                             && !event.hasShipment()
+                            && !event.hasWait()
                             && event.getKind() != FeedEvent.Kind.ORDER_ERASED)
                     .map(event -> event.getKind().name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(" "));
@@ -150,8 +152,9 @@ final class Topic implements Plant {
             if (!story.matches("order_placed" + (order.getTotal() == 0 ? withoutPayment(ending(order)) : ending(order)))
                     || (captureMayHaveParked
                             && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
-                    || !tellsReplays(replays, captureMayHaveParked, order)
+                    || !tellsReplays(replays, captureMayHaveParked || order.getWaitsCount() > 0, order)
                     || (repeatedWithoutMetadata.contains(order.getId()) && !order.getErased())
+                    || !tellsWaits(events, order)
                     || !tellsRefunds(events, order)
                     || !tellsShipmentsAndErasure(events, order)
                     || events.getFirst().getTotal() != order.getTotal()
@@ -162,10 +165,23 @@ final class Topic implements Plant {
         return differences;
     }
 
-    /** After a restore the order shows no count. */
-    private static boolean tellsReplays(long replays, boolean captureMayHaveParked, SeenOrder order) {
+    /** After a restore the order shows no count. The replay of a capture and the renewal after a wait are counted, but not told. */
+    private static boolean tellsReplays(long replays, boolean someAreUntold, SeenOrder order) {
         return order.getMayLackReplays()
-                || (captureMayHaveParked ? replays <= order.getReplays() : replays == order.getReplays());
+                || (someAreUntold ? replays <= order.getReplays() : replays == order.getReplays());
+    }
+
+    private static boolean tellsWaits(List<FeedEvent> events, SeenOrder order) {
+        return order.getWaitsList().stream()
+                .allMatch(wait -> events.stream()
+                        .filter(event -> event.getWait().getTerms().getName().equals(wait.getName()))
+                        .map(FeedEvent::getKind)
+                        .toList()
+                        .equals(Stream.of(FeedEvent.Kind.WAIT_OPENED, FeedEvent.Kind.WAIT_PASSED)
+                                .filter(kind -> kind == FeedEvent.Kind.WAIT_OPENED
+                                        ? wait.getUntilMicros() != 0
+                                        : wait.getState().equals("passed"))
+                                .toList()));
     }
 
     private static boolean tellsRefunds(List<FeedEvent> events, SeenOrder order) {
@@ -210,7 +226,8 @@ final class Topic implements Plant {
             case "rejected payment_declined" -> rejected;
             case "rejected out_of_stock" -> wasAuthorized(order) ? AUTHORIZED + rejected + released : rejected;
             case "rejected undeliverable" -> RESERVED + rejected + released;
-            case "cancelled " -> "(|" + AUTHORIZED + "|" + RESERVED + ")" + WAITS + " order_cancelled" + released;
+            case "cancelled ", "cancelled wait_timed_out" ->
+                "(|" + AUTHORIZED + "|" + RESERVED + ")" + WAITS + " order_cancelled" + released;
             default -> " is not finished";
         };
     }
@@ -270,6 +287,7 @@ final class Topic implements Plant {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
         Optional<FeedEvent> first = had.stream()
                 .filter(each -> each.getKind() == event.getKind()
+                        && each.getWait().getTerms().equals(event.getWait().getTerms())
                         && each.getRefund().getId().equals(event.getRefund().getId())
                         && each.getShipment().getKeyDigest()
                                 == event.getShipment().getKeyDigest())

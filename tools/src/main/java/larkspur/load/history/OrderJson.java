@@ -14,7 +14,9 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenRefund;
 import larkspur.load.v1.SeenShipment;
+import larkspur.load.v1.SeenWait;
 import larkspur.load.v1.Units;
+import larkspur.platform.Durations;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
@@ -138,6 +140,11 @@ public final class OrderJson {
                         order.addShipments(shipment(in));
                     }
                 }
+                case "waits" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        readWait(in, contents.addWaitsBuilder(), order.addWaitsBuilder());
+                    }
+                }
                 case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
                 case "history" -> order.setFinalMicros(finalMicros(in));
                 case "currency" -> contents.setCurrency(text(in));
@@ -179,6 +186,23 @@ public final class OrderJson {
             }
         }
         return ids;
+    }
+
+    private static void readWait(JsonParser in, Contents.Wait.Builder terms, SeenWait.Builder wait) {
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "name" -> wait.setName(terms.setName(text(in)).getName());
+                case "before" -> terms.setBefore(text(in));
+                case "timeout" ->
+                    terms.setTimeoutMillis(Durations.parse(text(in)).toMillis());
+                case "then" -> terms.setThen(text(in));
+                case "state" -> wait.setState(text(in));
+                case "until" -> wait.setUntilMicros(micros(in, text(in)));
+                case "ended_at" -> wait.setEndedMicros(micros(in, text(in)));
+                case "by" -> wait.setBy(text(in));
+                default -> in.skipChildren();
+            }
+        }
     }
 
     private static SeenShipment shipment(JsonParser in) {

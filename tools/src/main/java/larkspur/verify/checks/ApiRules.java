@@ -143,7 +143,7 @@ final class ApiRules {
         if (sighting.isParkedByRecovery()) {
             return Recoveries.timelineIn(sighting.order()) > 0;
         }
-        if (sighting.order().getReason().equals("duplicate")) {
+        if (Set.of("duplicate", "wait_timed_out").contains(sighting.order().getReason())) {
             return sighting.is("cancelled");
         }
         if (sighting.blamesExpiredHold()) {

@@ -5,6 +5,7 @@ import static larkspur.verify.checks.Promise.P6;
 
 import java.util.Comparator;
 import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.SeenWait;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
@@ -72,6 +73,15 @@ public final class Forward {
         if (to.stepsDone() < from.stepsDone()) {
             return "a replay took its step back";
         }
+        for (int place = 0; place < Math.min(was.getWaitsCount(), is.getWaitsCount()); place++) {
+            if (goesBack(was.getWaits(place), is.getWaits(place), recovered)) {
+                return "its wait '%s' went from %s to %s"
+                        .formatted(
+                                was.getWaits(place).getName(),
+                                was.getWaits(place).getState(),
+                                is.getWaits(place).getState());
+            }
+        }
         if (to.is("pending") && !from.is("pending")) {
             return "it became pending again";
         }
@@ -86,5 +96,15 @@ public final class Forward {
             return "it left stuck with no replay";
         }
         return null;
+    }
+
+    /** A pass that came too late for an order's end may still have left its note, and a recovery can't tell which was first. */
+    private static boolean goesBack(SeenWait was, SeenWait is, boolean recovered) {
+        return switch (was.getState()) {
+            case "passed" -> !is.getState().equals("passed") || !is.getBy().equals(was.getBy());
+            case "closed" ->
+                !is.getState().equals("closed") && !(recovered && is.getState().equals("passed"));
+            default -> is.getState().equals("ahead") && was.getState().equals("open");
+        };
     }
 }

@@ -50,6 +50,7 @@ public final class Judge {
             Replays.check(order, own, tally.unreached, findings);
             Settling.check(order, own, findings);
             Cancellations.check(order, findings);
+            Waits.check(order, own, findings);
             Refunds.check(order, own, findings);
             Shipments.check(order, terms, findings);
             new Lines(order, findings).check();

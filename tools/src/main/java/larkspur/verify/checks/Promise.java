@@ -33,6 +33,7 @@ public enum Promise {
     P29("Each refund is paid once, within the total", "refunds"),
     P30("One key adds one shipment, for good", "shipments"),
     P31("An erasure takes its customer's data and no other", "erased orders"),
+    P32("An order leaves a wait only by a pass or a timeout", "waits"),
     P33("A customer's orders stay within their claims' limits", "claims"),
     CONTRACT("Answers keep the API's rules", "sightings");
 

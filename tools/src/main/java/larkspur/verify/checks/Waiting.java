@@ -57,8 +57,10 @@ final class Waiting {
     }
 
     private static boolean isSilent(State state, Terms terms) {
-        return terms.before(
-                state.first().answeredMicros() + micros(SILENCE), state.last().sentMicros());
+        return !state.first().hasOpenWait()
+                && terms.before(
+                        state.first().answeredMicros() + micros(SILENCE),
+                        state.last().sentMicros());
     }
 
     /** A node's clock counts the delay, and only a record of the faults shows that nobody set it. */

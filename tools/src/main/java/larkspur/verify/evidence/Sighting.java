@@ -58,6 +58,10 @@ public record Sighting(SeenOrder order, Exchange via) {
         return order.getAttempt() == 0 && order.getMayLackReplays() && is("stuck");
     }
 
+    public boolean hasOpenWait() {
+        return order.getWaitsList().stream().anyMatch(wait -> wait.getState().equals("open"));
+    }
+
     public boolean blamesExpiredHold() {
         return order.getReason().equals("hold_expired");
     }

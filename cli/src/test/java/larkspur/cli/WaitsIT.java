@@ -1,0 +1,93 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import java.io.BufferedReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import larkspur.client.Address;
+import larkspur.client.Change;
+import larkspur.client.Line;
+import larkspur.client.NewOrder;
+import larkspur.client.Order;
+import larkspur.client.OrderClient;
+import larkspur.client.Placement;
+import larkspur.client.WaitTerms;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Orders that wait, on real processes. */
+class WaitsIT {
+    private static final String SECRET = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSwMfKQ9r8GKYo=";
+
+    @Test
+    void theExampleOfAFraudServiceDecidesOrdersAndAnAnalystPassesTheRest(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = TestCluster.up(dir, "--shards=2");
+                OrderClient shop = OrderClient.connect(List.of(cluster.url(0)), storefrontKey(cluster))) {
+            Process service = startService(cluster);
+            try (BufferedReader output = service.inputReader()) {
+                String port = output.readLine().replace("Listening on port ", "");
+                cluster.runTyping(SECRET, "settings", "feed=http://127.0.0.1:" + port, "feed-secret=-")
+                        .succeeded();
+                await().atMost(Run.PATIENCE)
+                        .until(() -> cluster.api()
+                                        .get("/v1/cluster")
+                                        .at("/feed/shards_on")
+                                        .asInt()
+                                == 2);
+
+                Order small = place(shop, 1999);
+                Order doubtful = place(shop, 100_000);
+                Order huge = place(shop, 1_000_000);
+
+                assertThat(shop.awaitFinal(small, Run.PATIENCE, _ -> {}).waits())
+                        .extracting(Order.Wait::state, Order.Wait::by, Order.Wait::note)
+                        .containsExactly(tuple(Order.Wait.State.PASSED, "storefront", "Small order"));
+                assertThat(shop.awaitFinal(huge, Run.PATIENCE, _ -> {}).status())
+                        .isEqualTo(Order.Status.CANCELLED);
+                assertThat(shop.pass("ada", huge.id(), "fraud")).isInstanceOf(Change.Refused.class);
+                assertThat(output.readLine()).isEqualTo("Left to an analyst: " + doubtful.id());
+                assertThat(cluster.run("status").out()).contains("1 waiting");
+                cluster.kill(2);
+                await().atMost(Run.PATIENCE)
+                        .until(() -> shop.pass("ada", doubtful.id(), "Fraud") instanceof Change.Accepted);
+                assertThat(shop.awaitFinal(doubtful, Run.PATIENCE, _ -> {}).status())
+                        .isEqualTo(Order.Status.CONFIRMED);
+            } finally {
+                service.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static Order place(OrderClient shop, long price) {
+        NewOrder order = new NewOrder(
+                        List.of(new Line("TEAPOT-1", 1, price)),
+                        "USD",
+                        "tok_123",
+                        Address.of("A. Shopper", "1 High Street", "Springfield", "12345", "US"))
+                .withWaits(WaitTerms.of("fraud", WaitTerms.Before.STOCK, Duration.ofDays(1), WaitTerms.Then.CANCEL));
+        return ((Placement.Accepted) shop.place("ada", "key-" + price, order)).order();
+    }
+
+    private static Process startService(TestCluster cluster) throws Exception {
+        ProcessBuilder service = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        "target/larkspur/lib/*",
+                        "../examples/fraud/FraudService.java",
+                        cluster.url(0).toString(),
+                        "0")
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        service.environment().put("STOREFRONT_KEY", storefrontKey(cluster));
+        service.environment().put("FEED_SECRET", SECRET);
+        return service.start();
+    }
+
+    private static String storefrontKey(TestCluster cluster) throws Exception {
+        return cluster.file().path("storefront_key").asString();
+    }
+}

@@ -1,0 +1,127 @@
+package larkspur.intake.waits;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.Decision;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.changes.Wishes;
+import larkspur.intake.orders.Authorship;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.Withholding;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Pass;
+import larkspur.intake.v1.PassWait;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+import larkspur.intake.v1.Wait;
+import larkspur.spi.Transaction;
+
+/** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
+public final class Passes {
+    private Passes() {}
+
+    public static Reply.Builder answer(Transaction tx, Request whole) {
+        PassWait request = whole.getPassWait();
+        StoredOrder order = StoredOrder.find(tx, request.getOrder()).orElse(null);
+        if (order == null) {
+            return Storefront.notHere(tx, request.getOrder());
+        }
+        if (Withholding.holdsUp(tx, order.ref())) {
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
+        }
+        // The timer may be behind.
+        Timeouts.endDueWaits(order);
+        Wait wait = named(request.getName(), order.state().waits.getWaitsList()).orElse(null);
+        if (wait == null || order.state().isFinal()) {
+            return outcome(request.getName(), order.show()).setRepeated(!whole.getWished());
+        }
+        if (wait.getAwaitsNote() || order.state().wishes(Decision.CANCELLED)) {
+            return Wishes.awaitNote(order).setRepeated(!whole.getWished());
+        }
+        if (wait.getState() == Wait.State.PASSED) {
+            return outcome(request.getName(), order.show()).setRepeated(!whole.getWished());
+        }
+        Authorship.record(order, Verb.PASS, request.getName(), whole.getBy());
+        pass(order, wait, request.getPass());
+        return Wishes.awaitNote(order);
+    }
+
+    /** The answer about a wait that can no longer change. Each refusal is final, so none needs a fence. */
+    public static Reply.Builder outcome(String name, Order order) {
+        Optional<Wait> wait = named(name, order.getWaitsList());
+        if (wait.isEmpty() && PackedBasket.hasLines(order.getBasket())) {
+            return Storefront.refuse(Refusal.NO_SUCH_WAIT);
+        }
+        // An order that a restore has brought back without its basket has lost its waits too.
+        boolean passed =
+                wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
+        return passed && order.getStatus() != Status.CANCELLED
+                ? Reply.newBuilder().setOrder(order)
+                : Storefront.refuse(Refusal.WAIT_CLOSED);
+    }
+
+    static void pass(StoredOrder order, Wait wait, Pass pass) {
+        int place = order.state().waits.getWaitsList().indexOf(wait);
+        Waits.change(
+                order,
+                wait::equals,
+                passing -> passing.setAwaitsNote(true)
+                        .setEnd(pass.toBuilder().setAt(order.tx().wallMillis())));
+        askForNote(order, place);
+        Timeouts.set(order);
+    }
+
+    /**
+     * The provider of the step that waits takes the note, since the order could not go on without that one anyway. The last pass can confirm
+     * the order with no further call, so its note needs both providers' fences, as a booking does.
+     */
+    static void askForNote(StoredOrder order, int place) {
+        OrderState state = order.state();
+        Wait wait = state.waits.getWaits(place);
+        Step before = wait.getTerms().getBefore();
+        boolean atPayment = !state.free && (before == Step.PAYMENT || before == Step.DONE);
+        ByteString memo = wait.getEnd().toBuilder().clearNote().build().toByteString();
+        order.publish(noteOf(
+                order, Decision.PASSED, place, before == Step.DONE, atPayment ? Step.PAYMENT : Step.SHIPPING, memo));
+    }
+
+    static NoteWanted noteOf(
+            StoredOrder order, Decision decision, int number, boolean mayBeBooked, Step taker, ByteString memo) {
+        OrderState state = order.state();
+        return new NoteWanted(
+                decision,
+                number,
+                order.acceptance(),
+                mayBeBooked,
+                state.total,
+                order.currency(),
+                state.free,
+                List.of(taker),
+                Reason.NO_REASON,
+                memo);
+    }
+
+    public static void noted(StoredOrder order, int place) {
+        Wait wait = order.state().waits.getWaits(place);
+        if (wait.getAwaitsNote()) {
+            Waits.change(
+                    order, wait::equals, passed -> passed.setAwaitsNote(false).setState(Wait.State.PASSED));
+            Waits.proceed(order);
+        }
+    }
+
+    private static Optional<Wait> named(String name, List<Wait> waits) {
+        return waits.stream()
+                .filter(wait -> wait.getTerms().getName().equals(name))
+                .findFirst();
+    }
+}

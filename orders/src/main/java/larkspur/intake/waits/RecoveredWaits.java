@@ -1,0 +1,92 @@
+package larkspur.intake.waits;
+
+import java.util.Optional;
+import larkspur.events.Decision;
+import larkspur.events.Effect;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.v1.Step;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.Ledger;
+import larkspur.intake.v1.Pass;
+import larkspur.intake.v1.Wait;
+import larkspur.intake.v1.WaitList;
+import larkspur.spi.Bytes;
+import larkspur.spi.Message;
+import larkspur.spi.v1.Verdict;
+
+/** Brings an order's waits in line with the providers' records. */
+public final class RecoveredWaits {
+    private RecoveredWaits() {}
+
+    /** Passes each wait that has a note. Any that a dropped ending had closed lies ahead again. */
+    public static void takePasses(StoredOrder order, Ledger ledger) {
+        Waits.change(
+                order,
+                wait -> wait.getState() == Wait.State.CLOSED,
+                wait -> wait.setState(Wait.State.AHEAD).clearEnd());
+        for (int place = 0; place < order.state().waits.getWaitsCount(); place++) {
+            Wait wait = order.state().waits.getWaits(place);
+            Optional<Verdict> note = ledger.note(Decision.PASSED, place);
+            if (note.isPresent() && wait.getState() != Wait.State.PASSED) {
+                Pass noted = Bytes.decode(Pass.parser(), note.get().getMemo());
+                // The memo lacks the caller's words, which the copy has if it knew of this very pass.
+                Pass pass = wait.getEnd().getAt() == noted.getAt() ? wait.getEnd() : noted;
+                Waits.change(
+                        order,
+                        wait::equals,
+                        passed -> passed.setState(Wait.State.PASSED)
+                                .setAwaitsNote(false)
+                                .setEnd(pass));
+            }
+        }
+    }
+
+    /**
+     * Puts an open order, which has reached its step, before the first of its waits that it has not left. A step whose waits have all been
+     * passed may have been started, so it counts as such.
+     */
+    public static void findPlace(StoredOrder order, Ledger ledger) {
+        if (!order.state().hasWaits()) {
+            return;
+        }
+        Optional<Verdict> booking = ledger.standing(Effect.BOOKING);
+        Step gate = booking.isPresent() ? Step.DONE : order.state().step;
+        // An adapter that was restored may have lost the note of a wait that the order has left.
+        Waits.change(
+                order,
+                wait -> wait.getTerms().getBeforeValue() < gate.getNumber() && wait.getState() != Wait.State.PASSED,
+                wait -> wait.setState(Wait.State.PASSED).setAwaitsNote(false));
+        boolean held = gate == Step.DONE || Waits.holdsBack(order.state(), gate);
+        WaitList.Builder list = WaitList.newBuilder()
+                .addAllWaits(order.state().waits.getWaitsList())
+                .setTimerMillis(order.state().waits.getTimerMillis())
+                .setReleasedBelow(gate.getNumber() + (held ? 0 : 1))
+                .setPaymentToken(
+                        held && gate == Step.PAYMENT ? order.state().waits.getPaymentToken() : "");
+        booking.map(booked -> new ShipmentBooked(booked.getReceipt(), 0, ledger.bookingAwaitedDispatch()))
+                .map(event -> new Message(order.subject(), order.state().replays.count(), event))
+                .ifPresent(event -> list.setBooking(event.setAside().toByteString()));
+        order.change(state -> state.waits = list.build());
+    }
+
+    /** Whether the order has done nothing but wait since the copy, so that no history can have shown it stuck. */
+    public static boolean hasOnlyWaited(OrderState stored, OrderState recovered, Ledger ledger) {
+        return stored.isUnderWay()
+                && stored.isHeldBack()
+                && !stored.isRenewing()
+                && recovered.isHeldBack()
+                && recovered.gate() == stored.gate()
+                && !ledger.hasNoteFrom(Decision.RENEWAL, stored.replays.count());
+    }
+
+    /** Recovery has dropped all calls, so the notes that are still awaited are asked for again. */
+    public static void resume(StoredOrder order) {
+        Waits.proceed(order);
+        for (int place = 0; place < order.state().waits.getWaitsCount(); place++) {
+            if (order.state().waits.getWaits(place).getAwaitsNote()) {
+                Passes.askForNote(order, place);
+            }
+        }
+    }
+}

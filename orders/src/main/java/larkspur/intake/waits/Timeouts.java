@@ -1,0 +1,140 @@
+package larkspur.intake.waits;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.util.List;
+import java.util.stream.LongStream;
+import larkspur.events.Decision;
+import larkspur.events.Holds;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.changes.Wishes;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Wish;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.saga.Replays;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Pass;
+import larkspur.intake.v1.Wait;
+import larkspur.intake.v1.WaitList;
+import larkspur.spi.Timer;
+import larkspur.spi.Transaction;
+import larkspur.spi.Transactions;
+
+/** What time does to a waiting order: its waits time out, and its hold is renewed before it expires. An order has one row in the timer. */
+public final class Timeouts {
+    private static final Timer<Empty> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
+    private static final Pass BY_TIMEOUT = Pass.newBuilder().setBy("timeout").build();
+
+    /** A provider whose holds last only seconds must not have the card authorized all the time. */
+    private static final long LEAST_MILLIS_TO_A_RENEWAL = 60_000;
+
+    private static final long PAUSE_FOR_A_RECOVERY_MILLIS = 1000;
+
+    private Timeouts() {}
+
+    /** Handles some that are due. The rest wait for the next call, so that a million at once leave the node's time to new orders. */
+    public static void fire(Transactions store, Backlogs backlogs) {
+        int[] room = {0};
+        store.attempt(tx -> {
+            room[0] = backlogs.roomForTimeouts(tx);
+            return true;
+        });
+        if (room[0] > 0) {
+            TIMER.fire(store, Transaction::elapsedMillis, room[0], (tx, key, _) -> onTimeout(tx, new OrderRef(key)));
+        }
+    }
+
+    private static void onTimeout(Transaction tx, OrderRef ref) {
+        if (UndecidedOrders.find(tx, ref) != null) {
+            TIMER.set(tx, tx.elapsedMillis() + PAUSE_FOR_A_RECOVERY_MILLIS, ref.key(), Empty.getDefaultInstance());
+            return;
+        }
+        StoredOrder.find(tx, ref).ifPresent(order -> {
+            endDueWaits(order);
+            long renewalDue = order.state().waits.getRenewalDueMillis();
+            if (keepsItsHold(order.state()) && renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
+                Waits.changeList(order, list -> list.clearRenewalDueMillis().setRenewalAwaitsNote(true));
+                order.publish(Passes.noteOf(
+                        order, Decision.RENEWAL, order.state().replays.count(), true, Step.PAYMENT, ByteString.EMPTY));
+            }
+            set(order);
+        });
+    }
+
+    /** If one of them cancels the order, none is passed. */
+    static void endDueWaits(StoredOrder order) {
+        List<Wait> due = order.state().waits.getWaitsList().stream()
+                .filter(wait ->
+                        isRunning(wait) && wait.getDueMillis() <= order.tx().elapsedMillis())
+                .toList();
+        if (due.isEmpty() || !order.state().isUndecided()) {
+            return;
+        }
+        if (due.stream().allMatch(wait -> wait.getTerms().getPassesAtTimeout())) {
+            due.forEach(wait -> Passes.pass(order, wait, BY_TIMEOUT));
+        } else {
+            Waits.change(
+                    order,
+                    wait -> due.contains(wait) && !wait.getTerms().getPassesAtTimeout(),
+                    wait -> wait.setEnd(BY_TIMEOUT));
+            Wishes.make(order, new Wish(Decision.CANCELLED, List.of(), Reason.WAIT_TIMED_OUT));
+        }
+    }
+
+    /** Payment's provider has a note that the hold is about to be renewed. The order may have gone on meanwhile. */
+    public static void renewalNoted(StoredOrder order) {
+        if (order.state().waits.getRenewalAwaitsNote()) {
+            Waits.changeList(order, WaitList.Builder::clearRenewalAwaitsNote);
+            if (keepsItsHold(order.state())) {
+                Replays.renew(order, List.of(), List.of());
+            }
+        }
+    }
+
+    /** Moves the order's row in the timer to the next moment at which something is due. */
+    static void set(StoredOrder order) {
+        OrderState state = order.state();
+        WaitList list = state.waits;
+        long renewal = !keepsItsHold(state) || list.getRenewalAwaitsNote()
+                ? 0
+                : list.getRenewalDueMillis() != 0 ? list.getRenewalDueMillis() : renewalDueMillis(order);
+        LongStream timeouts = list.getWaitsList().stream()
+                .filter(wait -> state.isUndecided() && isRunning(wait))
+                .mapToLong(Wait::getDueMillis);
+        long next = LongStream.concat(timeouts, LongStream.of(renewal))
+                .filter(due -> due != 0)
+                .min()
+                .orElse(0);
+        ByteString key = order.subject().key();
+        if (next != list.getTimerMillis() && list.getTimerMillis() != 0) {
+            TIMER.cancel(order.tx(), list.getTimerMillis(), key);
+        }
+        if (next != list.getTimerMillis() && next != 0) {
+            TIMER.set(order.tx(), next, key, Empty.getDefaultInstance());
+        }
+        Waits.changeList(order, changed -> changed.setRenewalDueMillis(renewal).setTimerMillis(next));
+    }
+
+    private static boolean isRunning(Wait wait) {
+        return wait.getState() == Wait.State.OPEN && !wait.getAwaitsNote();
+    }
+
+    /** Whether the order waits on a hold that will expire. A stuck one gets no new hold until it is replayed. */
+    private static boolean keepsItsHold(OrderState order) {
+        return order.isUnderWay()
+                && order.isUndecided()
+                && order.isHeldBack()
+                && !order.isRenewing()
+                && order.holdExpiresAt != 0;
+    }
+
+    private static long renewalDueMillis(StoredOrder order) {
+        long now = order.providerMillis();
+        long left = Holds.deadline(order.state().holdExpiresAt, now) - now;
+        return order.tx().elapsedMillis() + Math.max(left, LEAST_MILLIS_TO_A_RENEWAL);
+    }
+}
