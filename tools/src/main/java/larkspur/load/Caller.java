@@ -1,6 +1,8 @@
 package larkspur.load;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import larkspur.client.ApiRequests;
 import larkspur.client.Router;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one lane's requests through the client, and records every try. All calls are on the lane's loop. */
 final class Caller {
+    /** About a quarter of a millisecond's work. */
+    private static final int RECORDED_AT_A_TIME = 16;
+
     final Lane lane;
     final RunClock clock;
     final Meter meter;
@@ -19,6 +24,10 @@ final class Caller {
     private final ApiRequests api;
     private final ApiRequests operators;
     private final Consumer<Exchange> history;
+
+    /** A tick's answers come together. Each is timed as it comes and read later, or the last would count the reading of all the others. */
+    private final Queue<Runnable> unrecorded = new ArrayDeque<>();
+
     private @Nullable Topology mapOfLeaders;
     private List<String> leaders = List.of();
 
@@ -40,7 +49,14 @@ final class Caller {
 
             @Override
             public void accept(Try ended) {
-                Exchange exchange = record(ended.last() ? request : request.clone(), ended);
+                Exchange.Builder timed = (ended.last() ? request : request.clone()).setAnsweredMicros(clock.micros());
+                if (unrecorded.isEmpty()) {
+                    lane.loop().execute(Caller.this::recordSome);
+                }
+                unrecorded.add(() -> take(record(timed, ended), ended));
+            }
+
+            private void take(Exchange exchange, Try ended) {
                 inDoubt |= !ended.tookNoEffect();
                 if (ended.last()) {
                     done.accept(
@@ -57,11 +73,35 @@ final class Caller {
         }
     }
 
+    /** Sockets and beats get their turns in between. */
+    private void recordSome() {
+        for (int count = 0; count < RECORDED_AT_A_TIME && !unrecorded.isEmpty(); count++) {
+            unrecorded.element().run();
+            unrecorded.remove();
+        }
+        if (!unrecorded.isEmpty()) {
+            lane.loop().execute(this::recordSome);
+        }
+    }
+
+    /** How many nodes get most of the lane's requests. */
+    int leaderCount() {
+        return leaders().size();
+    }
+
+    private List<String> leaders() {
+        Topology map = lane.router().topology();
+        if (!map.equals(mapOfLeaders)) {
+            mapOfLeaders = map;
+            leaders = Lane.leaders(map, lane.customers());
+        }
+        return leaders;
+    }
+
     private Exchange record(Exchange.Builder request, Try ended) {
         request.setNode(ended.node())
                 .setResend(ended.resend())
-                .setSentMicros(clock.micros(ended.sentNanos()))
-                .setAnsweredMicros(clock.micros());
+                .setSentMicros(clock.micros(ended.sentNanos()));
         Requests.addAnswer(ended.result(), request);
         Exchange exchange = request.build();
         history.accept(exchange);
@@ -76,14 +116,10 @@ final class Caller {
      * every lane would call every node, and nearly every such request would have a packet to itself.
      */
     private String otherNode(String customer) {
-        Topology map = lane.router().topology();
-        if (!map.equals(mapOfLeaders)) {
-            mapOfLeaders = map;
-            leaders = Lane.leaders(map, lane.customers());
-        }
-        List<String> own = map.nodesOf(customer);
-        return leaders.size() > 1
-                ? leaders.get((leaders.indexOf(own.getFirst()) + 1) % leaders.size())
+        List<String> all = leaders();
+        List<String> own = lane.router().topology().nodesOf(customer);
+        return all.size() > 1
+                ? all.get((all.indexOf(own.getFirst()) + 1) % all.size())
                 : own.get(1 % own.size());
     }
 }

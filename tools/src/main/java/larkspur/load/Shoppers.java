@@ -28,6 +28,9 @@ final class Shoppers {
     /** A timer may be a millisecond late, and writes may be held for five. */
     private static final long LONGEST_BEAT_NANOS = 4_000_000;
 
+    /** So many requests to one node fill several packets. Holding them for more would save nothing, and count as the cluster's latency. */
+    private static final int ENOUGH_FOR_A_NODE = 24;
+
     private static final int SMOOTHING = 64;
 
     private record Task(long dueMicros, Runnable work) implements Comparable<Task> {
@@ -49,6 +52,9 @@ final class Shoppers {
     private long nextOrder;
     private int underWay;
     private long beatNanos = SHORTEST_BEAT_NANOS;
+    private long beatAtMicros;
+    private int sentInBeat;
+    private double requestsAMicro;
 
     Shoppers(Caller caller, Fates fates, Visits visits, Schedule schedule, long startMicros, Stop stop) {
         this.caller = caller;
@@ -76,6 +82,7 @@ final class Shoppers {
 
     void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> then) {
         underWay++;
+        sentInBeat++;
         caller.call(request, throughOtherNode, answer -> {
             underWay--;
             caller.meter.ended(answer);
@@ -102,8 +109,16 @@ final class Shoppers {
             done.complete(null);
             return;
         }
-        long spentNanos = (caller.clock.micros() - now) * 1_000;
-        caller.lane.loop().schedule(Duration.ofNanos(behind ? 0 : beatNanos - spentNanos), this::beat);
+        long nextNanos = lengthOfBeat(now) - (caller.clock.micros() - now) * 1_000;
+        caller.lane.loop().schedule(Duration.ofNanos(behind ? 0 : nextNanos), this::beat);
+    }
+
+    private long lengthOfBeat(long now) {
+        requestsAMicro += ((double) sentInBeat / Math.max(1, now - beatAtMicros) - requestsAMicro) / SMOOTHING;
+        sentInBeat = 0;
+        beatAtMicros = now;
+        double enoughNanos = 1e3 * ENOUGH_FOR_A_NODE * Math.max(1, caller.leaderCount()) / requestsAMicro;
+        return Math.max(SHORTEST_BEAT_NANOS, (long) Math.min((double) beatNanos, enoughNanos));
     }
 
     private boolean isDue(long now) {
