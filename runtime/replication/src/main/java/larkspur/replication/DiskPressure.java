@@ -106,10 +106,12 @@ final class DiskPressure {
     /** Call it when a replica has been opened. */
     void update(Collection<Replica> replicas) {
         long spareBytes = Math.min(StoreFolder.spareBytes(machine.disk()), Long.MAX_VALUE / 2);
-        long logsSpareBytes = SharedLog.spareBytes(machine.disk());
-        if (pulse.now() < ampleUntil && spareBytes > ampleDownToBytes && logsSpareBytes > AMPLE_BYTES / 2) {
+        if (pulse.now() < ampleUntil
+                && spareBytes > ampleDownToBytes
+                && (!logIsApart || SharedLog.spareBytes(machine.disk()) > AMPLE_BYTES / 2)) {
             return;
         }
+        long logsSpareBytes = SharedLog.spareBytes(machine.disk());
         ampleUntil = 0;
         room = measure(replicas.stream().map(Replica::checkpointer).toList(), spareBytes, logsSpareBytes);
         isShort = machine.engine().isShortWith(0, 0);

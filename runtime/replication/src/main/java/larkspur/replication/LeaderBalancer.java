@@ -35,7 +35,7 @@ final class LeaderBalancer {
     /** A loop that is no busier than this is not slow because of its load. */
     private static final double AT_EASE = 0.6;
 
-    /** From here on a node's ticks lengthen, so it has less room than its busy share suggests. */
+    /** From here on a node can't take a peer's group on top of its own without missing the limits. */
     private static final double NEAR_CAPACITY = 0.55;
 
     private static final double CLEARLY_BUSIER = 0.1;

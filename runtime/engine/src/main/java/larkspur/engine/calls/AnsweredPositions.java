@@ -22,6 +22,9 @@ final class AnsweredPositions {
     private static final class Latest {
         String position = "";
         long storeAtMillis;
+
+        /** The calls of one commit share it, and keep it for as long as they are in flight. */
+        Origin origin = new Origin("", "");
     }
 
     private final ServiceStore store;
@@ -33,8 +36,15 @@ final class AnsweredPositions {
 
     /** A recovery has dealt with whatever the adapter lost before it, so a position of an earlier timeline is left out. */
     Origin addTo(Origin origin) {
-        String answered = of(origin.caller()).position;
-        return origin.sharesTimelineWith(answered) ? new Origin(origin.caller(), origin.position(), answered) : origin;
+        Latest latest = of(origin.caller());
+        if (latest.origin.position().equals(origin.position())
+                && latest.origin.answered().equals(latest.position)) {
+            return latest.origin;
+        }
+        latest.origin = origin.sharesTimelineWith(latest.position)
+                ? new Origin(origin.caller(), origin.position(), latest.position)
+                : origin;
+        return latest.origin;
     }
 
     void note(Origin answered) {

@@ -60,6 +60,9 @@ final class Task extends Slot.Pin implements Traits {
     @Nullable
     CallAttempt attempt;
 
+    /** While it is in its slot. */
+    CallAges.@Nullable Cohort cohort;
+
     private int @Nullable [] traits;
 
     Task(int service, ProviderBinding binding, Slot subject, Call call, long number) {

@@ -54,6 +54,7 @@ public final class AdaptiveGate implements Gate {
     private final Map<String, Operation> operations = new LinkedHashMap<>();
     private final RecentCalls recent = new RecentCalls();
     private final Endpoint endpoint;
+    private final LongSupplier readingNanos;
     private final Room room;
     private long answeredAt;
 
@@ -62,8 +63,18 @@ public final class AdaptiveGate implements Gate {
         this(nanoTime, random, nodes, UNKNOWN);
     }
 
-    /** @param nodes about how many call the provider, each through a gate of its own */
+    /** For a node that reads each answer as it comes. */
     public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint) {
+        this(nanoTime, random, nodes, endpoint, () -> 0);
+    }
+
+    /**
+     * @param nodes about how many call the provider, each through a gate of its own
+     * @param readingNanos how long this node takes, while it runs, to settle the answers that have reached it
+     */
+    public AdaptiveGate(
+            LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint, LongSupplier readingNanos) {
+        this.readingNanos = readingNanos;
         this.endpoint = endpoint;
         this.room = new Room(() -> Math.min(MAX_IN_FLIGHT, endpoint.concurrency()));
         // Counting from zero lets the parts compare times directly, wherever the clock starts.
@@ -118,7 +129,7 @@ public final class AdaptiveGate implements Gate {
         Operation(String name) {
             paces.add(pace);
             this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
-            this.silence = new OutageDetector(health::vouches, probes::hurry);
+            this.silence = new OutageDetector(health::vouches, probes::hurry, readingNanos);
         }
 
         @Override

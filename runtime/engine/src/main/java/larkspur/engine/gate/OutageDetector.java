@@ -1,5 +1,6 @@
 package larkspur.engine.gate;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -58,6 +59,7 @@ final class OutageDetector {
 
     private final LongPredicate vouchedFor;
     private final LongConsumer onSilence;
+    private final LongSupplier readingNanos;
 
     /** The calls sent within the patience, so at most the rate's ceiling times that. */
     private final ArrayDeque<Watch> young = new ArrayDeque<>();
@@ -81,11 +83,16 @@ final class OutageDetector {
 
     private long silentSince = NOT_SILENT;
 
+    /** When the present run was first found overdue. Its answers may then have been lying unread on this node. */
+    private long overdueSince = NOT_SILENT;
+
     /**
      * @param vouchedFor is asked, with the time, whether the provider says that the operation works
      * @param onSilence is told the time whenever a silence begins
+     * @param readingNanos how long a running node takes to read the answers that have reached it
      */
-    OutageDetector(LongPredicate vouchedFor, LongConsumer onSilence) {
+    OutageDetector(LongPredicate vouchedFor, LongConsumer onSilence, LongSupplier readingNanos) {
+        this.readingNanos = readingNanos;
         this.vouchedFor = vouchedFor;
         this.onSilence = onSilence;
     }
@@ -159,6 +166,9 @@ final class OutageDetector {
             answeredCall = judgedCalls;
             answeredFirst = judgedFirsts;
         }
+        if (!hasRunOfFirsts()) {
+            overdueSince = NOT_SILENT;
+        }
         long ended = 0;
         if (silentSince != NOT_SILENT && !hasRunOfFirsts()) {
             ended = now - silentSince;
@@ -199,14 +209,21 @@ final class OutageDetector {
         while (!young.isEmpty() && now - young.getFirst().sentAt > patienceNanos) {
             judgeOldest();
         }
-        if (silentSince == NOT_SILENT && hasRunOfFirsts()) {
-            if (canBeExcused() && vouchedFor.test(now)) {
-                excuse(now);
-            } else {
-                silentSince = now;
-                onSilence.accept(now);
-            }
+        if (silentSince != NOT_SILENT || !hasRunOfFirsts()) {
+            overdueSince = NOT_SILENT;
+            return;
         }
+        overdueSince = overdueSince == NOT_SILENT ? now : overdueSince;
+        if (now - overdueSince < readingNanos.getAsLong()) {
+            return;
+        }
+        if (canBeExcused() && vouchedFor.test(now)) {
+            excuse(now);
+        } else {
+            silentSince = overdueSince;
+            onSilence.accept(now);
+        }
+        overdueSince = NOT_SILENT;
     }
 
     private boolean hasRunOfFirsts() {

@@ -75,6 +75,9 @@ final class Rate {
 
     private static final int MAX_BURST = 600;
 
+    /** An open gate also lets this much of its usual traffic out at once, or a busy node would queue calls after each short stall. */
+    private static final double OPEN_BURST_SECONDS = 0.25;
+
     /** The part of the requests that is throttled is that of about so many. */
     private static final double RECENT_REQUESTS = 30;
 
@@ -168,6 +171,9 @@ final class Rate {
     }
 
     long burst() {
+        if (perSecond >= CEILING) {
+            return Math.max(MAX_BURST, (long) (usualPerSecond * OPEN_BURST_SECONDS));
+        }
         return Math.min(MAX_BURST, 2 + (long) (perSecond * BURST_SECONDS));
     }
 

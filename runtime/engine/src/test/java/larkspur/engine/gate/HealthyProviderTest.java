@@ -1,5 +1,6 @@
 package larkspur.engine.gate;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -55,6 +56,23 @@ class HealthyProviderTest {
                 .as("once learned")
                 .isLessThan(200);
         assertThat(model.sawDown).isFalse();
+    }
+
+    @Test
+    void theCallsOfABusyNodesStallLeaveAtOnceAndABacklogDoesNot() {
+        long[] now = {0};
+        Gate.Circuit circuit = new AdaptiveGate(() -> now[0], new SplittableRandom(1), () -> 3).circuit("authorize");
+        for (int call = 0; call < 80_000; call++) {
+            now[0] += 125_000;
+            circuit.tryAcquire(Lane.FIRST).finish(Result.ANSWERED);
+        }
+        now[0] += 150_000_000;
+
+        assertThat(Stream.generate(() -> circuit.tryAcquire(Lane.FIRST))
+                        .takeWhile(Objects::nonNull)
+                        .count())
+                .as("more than the stall's calls at 8,000 a second, and at most a quarter of a second's")
+                .isBetween(1200L, 2000L);
     }
 
     @Test

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class OutageDetectorTest {
     private static final long MILLI = 1_000_000;
 
-    private final OutageDetector detector = new OutageDetector(_ -> false, _ -> {});
+    private long readingNanos;
+    private final OutageDetector detector = new OutageDetector(_ -> false, _ -> {}, () -> readingNanos);
 
     @Test
     void oneFalseAlarmDoesNotDelayTheNoticeOfAnOutage() {
@@ -31,6 +32,25 @@ class OutageDetectorTest {
         sendRun(2000);
 
         assertThat(detector.holds(Lane.FIRST, 2900 * MILLI)).isFalse();
+    }
+
+    @Test
+    void answersThatAStallHasLeftUnreadAreNoSilence() {
+        readingNanos = 40 * MILLI;
+        Watch last = sendRun(0).getLast();
+
+        assertThat(detector.holds(Lane.FIRST, 700 * MILLI)).isFalse();
+        detector.answered(last, (OutageDetector.RUN - 1) * MILLI, false, false, 730 * MILLI);
+        assertThat(detector.holds(Lane.FIRST, 800 * MILLI)).isFalse();
+    }
+
+    @Test
+    void aSilenceCountsFromBeforeTheNodeHadReadItsAnswers() {
+        readingNanos = 40 * MILLI;
+        sendRun(0);
+
+        assertThat(detector.holds(Lane.FIRST, 700 * MILLI)).isFalse();
+        assertThat(detector.lengthNanos(740 * MILLI)).isEqualTo(40 * MILLI);
     }
 
     /** The run's last call is answered after 800 ms. */
