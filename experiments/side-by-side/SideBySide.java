@@ -14,12 +14,12 @@ import larkspur.transport.*;
 
 /** Plays the sale's shoppers and providers to several lone nodes at once, and prints what an order costs each one's loop. Arguments: port, seconds, pids. */
 public final class SideBySide {
-    static final int ORDERS_IN_A_BEAT = 6, BEAT_MILLIS = 4;
+    static final int ORDERS_IN_A_BEAT = Integer.getInteger("orders", 6), BEAT_MILLIS = 4;
     static final String JSON = "application/json";
     static final Headers KEY = Headers.of("authorization", "Bearer storefront-key-of-the-bench");
     static final Map<String, Map.Entry<String, Integer>> RESULTS_AND_MILLIS = Map.of(
             "/v1/authorize", Map.entry("authorized", 800), "/v1/reserve", Map.entry("reserved", 40),
-            "/v1/book", Map.entry("booked", 240), "/v1/capture", Map.entry("captured", 300));
+            "/v1/book", Map.entry("booked", 240), "/v1/capture", Map.entry("captured", 300), "/v1/dispatch", Map.entry("dispatched", 1));
     static final String EXPIRY = Instant.now().plus(Duration.ofDays(7)).toString();
     static final NettyLoop loop = new NettyLoop("driver", Duration.ofMillis(BEAT_MILLIS));
     static final SplittableRandom random = new SplittableRandom(1);
@@ -28,7 +28,7 @@ public final class SideBySide {
     public static void main(String[] args) throws Exception {
         int port = Integer.parseInt(args[0]);
         List<String> pids = List.of(args).subList(2, args.length);
-        HttpServer.start(loop, new InetSocketAddress("127.0.0.1", port), 1 << 20, SideBySide::provide);
+        HttpServer.start(loop, new InetSocketAddress("127.0.0.1", port), 1 << 20, new Batches(SideBySide::provide));
         List<HttpClient> nodes = new ArrayList<>();
         pids.forEach(_ -> nodes.add(new Http2Client(loop, URI.create("http://127.0.0.1:" + (port + 1 + nodes.size())))));
         loop.schedule(Duration.ofSeconds(12), () -> beat(nodes, 0));
@@ -93,10 +93,21 @@ public final class SideBySide {
             exchange.respond(HttpResponse.of(200, JSON, exchange.request().body()));
             return;
         }
+        if (exchange.request().path().equals("/v1/adapter")) {
+            // A node whose key says so is told of batches.
+            String batch = exchange.request().headers().get("authorization").contains("batch") ? ",\"batch\"" : "";
+            String abilities = "{\"id\":\"a\",\"abilities\":[\"dispatch\",\"erasures\",\"last_guard\",\"lease\",\"memo\"" + batch + "]}";
+            exchange.respond(HttpResponse.of(200, JSON, abilities.getBytes(UTF_8)));
+            return;
+        }
+        if (exchange.request().path().equals("/v1/leases")) {
+            exchange.respond(HttpResponse.of(404, JSON, "{}".getBytes(UTF_8)));
+            return;
+        }
         var result = RESULTS_AND_MILLIS.getOrDefault(exchange.request().path(), Map.entry("blocked", 1));
-        String body = "{\"key\":\"k\",\"result\":\"" + result.getKey() + switch (result.getKey()) {
+        String body = "{\"result\":\"" + result.getKey() + switch (result.getKey()) {
             case "authorized" -> "\",\"expires_at\":\"" + EXPIRY;
-            case "booked" -> "\",\"tracking_number\":\"T" + random.nextInt();
+            case "booked" -> "\",\"awaits\":\"dispatch\",\"tracking_number\":\"T" + random.nextInt();
             default -> "";
         } + "\"}";
         loop.schedule(Duration.ofMillis(random.nextInt(result.getValue())), () -> exchange.respond(HttpResponse.of(200, JSON, body.getBytes(UTF_8))));

@@ -1,5 +1,6 @@
 package larkspur.adapter;
 
+import larkspur.transport.Batches;
 import java.util.Set;
 import java.util.TreeSet;
 import tools.jackson.databind.json.JsonMapper;
@@ -8,7 +9,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What the adapter tells the nodes about itself. Its id is drawn when its tables are created, and so names those records at any address. */
 record Declaration(Database database) {
     /** What the library does for every backend. */
-    private static final Set<String> ABILITIES = Set.of("erasures", "last_guard", "lease", "memo");
+    private static final Set<String> ABILITIES = Set.of(Batches.ABILITY, "erasures", "last_guard", "lease", "memo");
 
     /** It is read anew each time, since the database's address may come to lead to another database. */
     String id() {

@@ -74,6 +74,11 @@ final class WatchedRegion implements HttpClient {
     }
 
     @Override
+    public void allowBatches(boolean allow) {
+        client.allowBatches(allow);
+    }
+
+    @Override
     public int concurrency() {
         return client.concurrency();
     }

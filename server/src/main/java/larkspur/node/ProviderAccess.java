@@ -46,6 +46,11 @@ final class ProviderAccess {
             }
 
             @Override
+            public void allowBatches(boolean allow) {
+                client.allowBatches(allow);
+            }
+
+            @Override
             public int concurrency() {
                 return client.concurrency();
             }

@@ -111,6 +111,11 @@ final class ProviderRoute {
         }
 
         @Override
+        public void allowBatches(boolean allow) {
+            connection.client().allowBatches(allow);
+        }
+
+        @Override
         public int concurrency() {
             return connection.client().concurrency();
         }

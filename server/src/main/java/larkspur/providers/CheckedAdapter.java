@@ -1,5 +1,6 @@
 package larkspur.providers;
 
+import larkspur.transport.Batches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -143,6 +144,8 @@ final class CheckedAdapter implements HttpClient {
     }
 
     private void learn(Set<String> abilities) {
+        // Each time, since the region may have moved to a new address, which gets no batch until it has been asked.
+        client.allowBatches(abilities.contains(Batches.ABILITY));
         if (!abilities.equals(declared)) {
             declared = abilities;
             sufficesFor = 0;

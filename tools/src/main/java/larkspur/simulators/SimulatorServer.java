@@ -1,5 +1,6 @@
 package larkspur.simulators;
 
+import larkspur.transport.Batches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -65,7 +66,7 @@ public final class SimulatorServer implements AutoCloseable {
                     logic,
                     clock,
                     random);
-            HttpHandler open = new Handoff(sockets, parser, logic, simulator);
+            HttpHandler open = new Batches(new Handoff(sockets, parser, logic, simulator));
             HttpServer http = HttpServer.start(
                     sockets,
                     address,

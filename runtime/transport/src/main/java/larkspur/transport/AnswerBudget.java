@@ -35,8 +35,16 @@ final class AnswerBudget {
         InDoubt failure = take(call, piece.readableBytes());
         if (failure == null) {
             call.append(piece);
+            return call.status == 200 && call.callback instanceof BatchAnswers batch ? readLines(call, batch) : null;
         }
         return failure;
+    }
+
+    /** A batch's answer stays open for as long as its slowest call, so only an unfinished line counts. */
+    private @Nullable InDoubt readLines(Call call, BatchAnswers batch) {
+        InDoubt failure = batch.readLines(call);
+        release(call);
+        return failure != null ? failure : take(call, call.bodyBytes);
     }
 
     void release(Call call) {

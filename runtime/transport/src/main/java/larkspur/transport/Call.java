@@ -34,6 +34,10 @@ final class Call extends Http2Stream<Call> {
 
     int status = NO_ANSWER;
     int bodyBytes;
+
+    /** Of a batch's answer: how much of the body is known to hold no end of a line. */
+    int searchedBytes;
+
     private Headers headers = Headers.NONE;
     private byte[] body = HttpRequest.NO_BODY;
 
@@ -47,11 +51,30 @@ final class Call extends Http2Stream<Call> {
         status = answersStatus;
         headers = answersHeaders;
         bodyBytes = 0;
+        searchedBytes = 0;
     }
 
     void append(ByteBuf piece) {
         body = Body.append(body, bodyBytes, piece);
         bodyBytes += piece.readableBytes();
+    }
+
+    Headers headers() {
+        return headers;
+    }
+
+    /** Its first {@link #bodyBytes} count. */
+    byte[] bodySoFar() {
+        return body;
+    }
+
+    /** Forgets the lines that have been read. The rest has been searched. */
+    void dropBody(int bytes) {
+        bodyBytes -= bytes;
+        searchedBytes = bodyBytes;
+        if (bytes > 0) {
+            body = bodyBytes == 0 ? HttpRequest.NO_BODY : Arrays.copyOfRange(body, bytes, bytes + bodyBytes);
+        }
     }
 
     HttpResponse answer() {

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Iterator;
 
@@ -19,6 +20,23 @@ public interface Exchange {
 
     /** Answers with a body of any size. The next chunk is asked for, on the loop, only when the caller has room for it. */
     void stream(int status, Headers headers, Iterator<byte[]> chunks);
+
+    /** The body of an answer that is written as it becomes known. */
+    interface Pieces {
+        /** Takes the array over. */
+        void write(byte[] piece, boolean last);
+    }
+
+    /** Begins an answer whose pieces are small, and bounded by the request. An exchange that can't pass them on at once gathers them. */
+    default Pieces respondInPieces(int status, Headers headers) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        return (piece, last) -> {
+            body.writeBytes(piece);
+            if (last) {
+                respond(new HttpResponse(status, headers, body.toByteArray()));
+            }
+        };
+    }
 
     /** Sets the one task to run if the caller resets the stream, or closes its side of the connection, before the answer is complete. */
     void onAbandoned(Runnable task);

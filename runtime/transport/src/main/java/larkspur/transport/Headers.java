@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -93,6 +94,42 @@ public final class Headers {
         for (int i = 0; i < namesAndValues.length; i += 2) {
             action.accept(namesAndValues[i], namesAndValues[i + 1]);
         }
+    }
+
+    Headers without(String name) {
+        return keeping(index -> !isNamed(index, name));
+    }
+
+    /** Those that many messages may share. */
+    Headers withoutVarying() {
+        return keeping(index -> varyingIndex(namesAndValues[2 * index]) < 0);
+    }
+
+    private Headers keeping(IntPredicate kept) {
+        AsciiString[] copy = new AsciiString[namesAndValues.length];
+        int length = 0;
+        for (int index = 0; index < size(); index++) {
+            if (kept.test(index)) {
+                copy[length++] = namesAndValues[2 * index];
+                copy[length++] = namesAndValues[2 * index + 1];
+            }
+        }
+        return new Headers(Arrays.copyOf(copy, length));
+    }
+
+    /** Whether {@link #withoutVarying} would give those. */
+    boolean differsOnlyInVarying(Headers shared) {
+        int at = 0;
+        for (int name = 0; name < namesAndValues.length; name += 2) {
+            if (at < shared.namesAndValues.length
+                    && namesAndValues[name].equals(shared.namesAndValues[at])
+                    && namesAndValues[name + 1].equals(shared.namesAndValues[at + 1])) {
+                at += 2;
+            } else if (varyingIndex(namesAndValues[name]) < 0) {
+                return false;
+            }
+        }
+        return at == shared.namesAndValues.length;
     }
 
     /** About how much of the heap the fields take. */

@@ -101,6 +101,11 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        send(request, timeout, loop.recentNanos(), callback);
+    }
+
+    /** For a request whose time-out has been running since that reading of the loop's clock. */
+    void send(HttpRequest request, Duration timeout, long sinceNanos, Consumer<Result> callback) {
         int bytes = CALL_OVERHEAD_BYTES + request.headers().weightBytes() + request.body().length;
         if (closed || waitingBytes + bytes > limits.waitingBytes()) {
             NotSent refusal = closed
@@ -109,7 +114,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
             loop.execute(() -> callback.accept(refusal));
             return;
         }
-        Call call = new Call(loop.recentNanos() + timeout.toNanos(), callback);
+        Call call = new Call(sinceNanos + timeout.toNanos(), callback);
         call.request = request;
         waiting.add(call);
         openCalls++;

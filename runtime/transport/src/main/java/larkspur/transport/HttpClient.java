@@ -16,6 +16,9 @@ public interface HttpClient {
         return Integer.MAX_VALUE;
     }
 
+    /** Says whether the server has declared that it takes {@linkplain BatchingClient batches}. A client that wraps another passes this on. */
+    default void allowBatches(boolean allow) {}
+
     /** How a request ended. */
     sealed interface Result permits HttpResponse, NotSent, InDoubt {}
 

@@ -1,5 +1,8 @@
 package larkspur.transport;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -179,6 +182,17 @@ abstract class ServerExchange implements Exchange {
     }
 
     @Override
+    public final Pieces respondInPieces(int status, Headers fields) {
+        if (answerMustWait() || isHead()) {
+            return Exchange.super.respondInPieces(status, fields);
+        }
+        if (beginAnswer()) {
+            writeStreamHead(status, fields);
+        }
+        return new QueuedPieces();
+    }
+
+    @Override
     public final void onAbandoned(Runnable task) {
         onAbandoned = task;
         if (left) {
@@ -242,5 +256,31 @@ abstract class ServerExchange implements Exchange {
         int change = bytes - heldBytes;
         heldBytes = bytes;
         caller.hold(change);
+    }
+
+    /** A stream takes one batch at a time, so the pieces that come meanwhile leave together. */
+    private final class QueuedPieces implements Pieces {
+        private final List<byte[]> waiting = new ArrayList<>();
+        private boolean writing;
+        private boolean ended;
+
+        @Override
+        public void write(byte[] piece, boolean last) {
+            waiting.add(piece);
+            ended = last;
+            if (!writing) {
+                writeWaiting();
+            }
+        }
+
+        private void writeWaiting() {
+            writing = !waiting.isEmpty();
+            if (writing && !abandoned && caller.channel.isOpen()) {
+                ByteBuf bytes = Unpooled.wrappedBuffer(waiting.toArray(byte[][]::new));
+                waiting.clear();
+                complete = ended;
+                writeBatch(bytes, complete, this::writeWaiting);
+            }
+        }
     }
 }
