@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import larkspur.transport.Batches;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import larkspur.engine.fence.Witness;
@@ -21,9 +23,9 @@ public final class Abilities {
 
     private Abilities() {}
 
-    /** All that a cluster of this release may require. */
+    /** All that a cluster of this release may require or use. */
     public static List<String> all() {
-        return REQUIRED.stream().map(Required::name).toList();
+        return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY)).toList();
     }
 
     /** The abilities that a cluster at this version requires of the provider, and that are not among the declared ones. */

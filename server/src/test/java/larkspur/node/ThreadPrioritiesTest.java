@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -34,6 +35,22 @@ class ThreadPrioritiesTest {
 
         assertThat(nice.get()).isGreaterThanOrEqualTo(10);
         assertThat(niceOfThisThread()).isEqualTo(usual);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLoopGetsAShortSliceAndKeepsItsPriority() throws Exception {
+        Path scheduling = Path.of("/proc/thread-self/sched");
+        assumeTrue(Files.exists(scheduling) && Files.readString(scheduling).contains("se.slice"), "The kernel shows no slices");
+        int usual = niceOfThisThread();
+        FutureTask<String> slice = new FutureTask<>(() -> {
+            priorities.lower();
+            assertThat(niceOfThisThread()).isEqualTo(usual);
+            return Files.readString(scheduling);
+        });
+        Thread.ofPlatform().name("loop-of-a-test").start(slice);
+
+        assertThat(slice.get()).containsPattern("se.slice *: *300000\n");
     }
 
     private List<String> lowered(long loopMillis, long compilerMillis) {

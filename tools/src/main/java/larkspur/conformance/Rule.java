@@ -43,6 +43,7 @@ enum Rule {
     ROWS("The list of calls has every request that passed the fence", ListChecks::rows),
     MEMOS("A memo comes back in look-ups and in the list of calls", ListChecks::memos),
     ERASURES("The notes of erasures can be listed by themselves", ListChecks::erasures),
+    BATCHES("If the adapter declares batches, each call in one is judged and answered by itself", BatchChecks::batches),
     PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
 
     final String text;

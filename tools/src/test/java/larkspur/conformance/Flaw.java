@@ -13,6 +13,8 @@ enum Flaw {
     REFUNDS_A_HOLD(Rule.REFUNDS, "uncharged order"),
     IGNORES_EXECUTE_BEFORE(Rule.EXECUTE_BEFORE, "after its Execute-Before"),
     DEADLINE_LEAVES_THE_KEY_OPEN(Rule.EXECUTE_BEFORE, "whose key is closed"),
+    DECLARES_BATCHES_AND_SERVES_NONE(Rule.BATCHES, "POST /v1/batch needs 200"),
+    NUMBERS_A_BATCHS_ANSWERS_WRONGLY(Rule.BATCHES, "a closed key needs blocked"),
     DECLARES_NO_GUARD(Rule.DECLARATION, "does not declare [last_guard]"),
     DRAWS_A_NEW_ID_EACH_TIME(Rule.DECLARATION, "must be in every answer"),
     SHIPS_WITH_THE_BOOKING(Rule.DISPATCH, "a booking with dispatch_to needs"),

@@ -1,5 +1,8 @@
 package larkspur.conformance;
 
+import larkspur.transport.Exchange;
+import larkspur.transport.Batches;
+import java.util.stream.IntStream;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -63,13 +66,22 @@ final class FlawedAdapter implements AutoCloseable {
             fences.put("a-cluster", "its-fence");
         }
         server = HttpServer.start(
-                loop, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 20, exchange -> {
-                    HttpRequest request = exchange.request();
-                    Thread.startVirtualThread(() -> {
-                        HttpResponse response = answer(request);
-                        loop.execute(() -> exchange.respond(response));
-                    });
-                });
+                loop, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 20, this::handle);
+    }
+
+    private void handle(Exchange whole) {
+        boolean batch = whole.request().path().equals("/v1/batch");
+        if (batch && flaw == Flaw.DECLARES_BATCHES_AND_SERVES_NONE) {
+            whole.respond(json(404, object()));
+            return;
+        }
+        List<Exchange> calls = new ArrayList<>();
+        new Batches(calls::add).handle(whole);
+        List<Exchange> answered = flaw == Flaw.NUMBERS_A_BATCHS_ANSWERS_WRONGLY ? calls.reversed() : calls;
+        IntStream.range(0, calls.size()).forEach(index -> Thread.startVirtualThread(() -> {
+            HttpResponse response = answer(calls.get(index).request());
+            loop.execute(() -> answered.get(index).respond(response));
+        }));
     }
 
     URI url() {
@@ -118,7 +130,7 @@ final class FlawedAdapter implements AutoCloseable {
                                 "id",
                                 flaw == Flaw.DRAWS_A_NEW_ID_EACH_TIME ? Calls.randomHex() : ID,
                                 "abilities",
-                                Role.WAREHOUSE.abilities().stream()
+                                Stream.concat(Role.WAREHOUSE.abilities().stream(), Stream.of(Batches.ABILITY))
                                         .filter(name -> flaw != Flaw.DECLARES_NO_GUARD || !name.equals("last_guard"))
                                         .toList()));
             case "fences" ->
