@@ -36,7 +36,7 @@ public final class BatchingClient implements HttpClient {
         this.client = client;
         this.loop = client.loop;
         this.sending = loop.ticker().job(Ticker.Phase.COMMIT, this::sendGathered);
-        this.pausedUntilNanos = loop.nanoTime();
+        this.pausedUntilNanos = loop.nanoTime() - PAUSE.toNanos();
     }
 
     @Override

@@ -84,7 +84,7 @@ class BatchesTest {
         mixed.add(HttpRequest.post("/v1/book", Headers.of("position", "p2", "idempotency-key", "k"), "{}".getBytes(UTF_8)));
 
         send(client, Rig.PATIENCE, mixed).forEach(CompletableFuture::join);
-        rig.loop.execute(() -> client.allowBatches(false));
+        allowBatches(client, false);
         send(client, Rig.PATIENCE, calls(CALLS)).forEach(CompletableFuture::join);
 
         assertThat(paths).hasSize(mixed.size() + CALLS).doesNotContain(BatchLines.PATH);
@@ -152,8 +152,15 @@ class BatchesTest {
             handler.handle(exchange);
         });
         HttpClient client = new BatchingClient(new Http2Client(rig.loop, Rig.url(server)));
-        rig.loop.execute(() -> client.allowBatches(true));
+        allowBatches(client, true);
         return client;
+    }
+
+    private void allowBatches(HttpClient client, boolean allow) {
+        rig.loop.call(() -> {
+            client.allowBatches(allow);
+            return client;
+        });
     }
 
     private static List<HttpRequest> calls(int count) {
