@@ -1,5 +1,6 @@
 package larkspur.adapter;
 
+import larkspur.transport.Batches;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -38,7 +39,7 @@ public final class AdapterServer implements AutoCloseable {
                 address,
                 identity,
                 MOST_BODY_BYTES,
-                new Probes(database, new BearerCheck("/", keys, this::handle)));
+                new Probes(database, new BearerCheck("/", keys, new Batches(this::handle))));
     }
 
     public InetSocketAddress address() {

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.transport.BatchingClient;
 import java.net.URI;
 import larkspur.tracing.TracedCalls;
 import larkspur.tracing.Tracing;
@@ -14,7 +15,7 @@ record ProviderClients(ProviderAccess access, NettyLoop loop, Tracing tracing) i
         ClientLimits limits = ClientLimits.ofProviderRegion(regions).withLongLookUps();
         Http2Client connections = new Http2Client(loop, url, access.trust(), limits);
         return new Connection(
-                new TracedCalls(tracing, provider.label(), access.withKey(provider, connections)),
+                new TracedCalls(tracing, provider.label(), access.withKey(provider, new BatchingClient(connections))),
                 connections::closeWhenIdle);
     }
 

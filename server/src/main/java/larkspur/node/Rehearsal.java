@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import larkspur.transport.BatchingClient;
+import larkspur.transport.Batches;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
@@ -134,7 +136,7 @@ final class Rehearsal {
         if (kind == Kind.BRIEF) {
             ThreadPriorities.putOwnThreadLast();
         }
-        URI providers = serve(this::provide);
+        URI providers = serve(new Batches(this::provide));
         List<URI> labels = IntStream.range(0, NODES)
                 .mapToObj(node -> URI.create("http://rehearsal-" + node + ".invalid:1"))
                 .toList();
@@ -221,7 +223,7 @@ final class Rehearsal {
                 new NodeContext(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores.stores(),
                 stores.disk(),
-                (_, url, _) -> new ProviderConnector.Connection(client(url)),
+                (_, url, _) -> new ProviderConnector.Connection(new BatchingClient(new Http2Client(loop, url))),
                 new LoadSignals(kind == Kind.TRAINING ? SHOPPERS : Integer.MAX_VALUE, () -> false, () -> false),
                 Archive.Setup.real(StoreAddress::open),
                 KafkaSink::new,

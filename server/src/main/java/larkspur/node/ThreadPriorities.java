@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.replication.Machine;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
@@ -77,7 +78,18 @@ final class ThreadPriorities {
     }
 
     void lower() {
-        background(tasks()).forEach(task -> set(task.id, NICE));
+        List<Task> tasks = tasks();
+        background(tasks).forEach(task -> set(task.id, NICE));
+        for (Task task : tasks) {
+            if (LOOP.matcher(task.name).matches()) {
+                TimeSlices.set(task.id, TimeSlices.OF_THE_LOOP);
+            } else if (task.name.equals(Machine.SYNC_THREAD)) {
+                TimeSlices.set(task.id, TimeSlices.OF_SYNCS);
+            } else if (WORKERS.matcher(task.name).matches()) {
+                // A thread that the loop has started has inherited its slice.
+                TimeSlices.set(task.id, TimeSlices.USUAL);
+            }
+        }
     }
 
     private static void set(int thread, int nice) {

@@ -44,6 +44,11 @@ public record TracedCalls(Tracing tracing, String provider, HttpClient next) imp
     }
 
     @Override
+    public void allowBatches(boolean allow) {
+        next.allowBatches(allow);
+    }
+
+    @Override
     public int concurrency() {
         return next.concurrency();
     }

@@ -18,6 +18,11 @@ public interface Loop {
     /** How busy it is. Call it on the loop. */
     LoadMonitor load();
 
+    /** How long input that has reached the node may wait for its effect while the loop runs, because its socket is only polled. */
+    default long readingNanos() {
+        return 0;
+    }
+
     /** How many connections it has ever accepted while more may have been waiting behind them. */
     default long acceptedFromBacklog() {
         return 0;

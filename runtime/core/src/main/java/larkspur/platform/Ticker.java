@@ -40,7 +40,6 @@ public final class Ticker {
     private static final double GRACE = 1 / 6.0;
 
     private static final int PERIODS_REMEMBERED = 3;
-    private static final int PERIODS_TO_READ = 4;
 
     private final Loop loop;
     private final Supplier<Duration> period;
@@ -71,11 +70,6 @@ public final class Ticker {
     /** The period of the latest tick. */
     public long periodNanos() {
         return periodNanos;
-    }
-
-    /** How long input can wait for its effect: a socket may be read in every second period, and the next tick acts on that. */
-    public long readingNanos() {
-        return PERIODS_TO_READ * periodNanos;
     }
 
     /** The period that it would have had without peers. */

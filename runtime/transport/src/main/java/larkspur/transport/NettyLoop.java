@@ -89,6 +89,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return polls ? poller.periodNanos() : 0;
     }
 
+    @Override
+    public long readingNanos() {
+        return Poller.PERIODS_TO_READ * pollingPeriodNanos();
+    }
+
     Poller poller() {
         return poller;
     }

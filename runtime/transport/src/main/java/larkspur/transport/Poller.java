@@ -13,6 +13,9 @@ import larkspur.platform.Ticker;
  * between ticks, one buffer in each task, so that peers' entries and acknowledgements pass it. See journal/stalls-on-the-loop.md.
  */
 final class Poller {
+    /** Answers are read in every second period and settled by the next tick, which may be late. */
+    static final int PERIODS_TO_READ = 4;
+
     /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
     private static final Duration SHORTEST_PERIOD = Duration.ofMillis(6);
 
