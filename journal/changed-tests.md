@@ -797,3 +797,7 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 - `verify` counts an order that shows `awaits_dispatch` toward the backlog's limit, unless its capture has failed. [The manual](../docs/outages.md) always did, and seed 9704277 blamed the nodes for a refusal while the warehouse refused a dispatch.
 - In the seeds in which a stepped clock reaches ids, the warehouse [echoes the node's clock](clocks.md#the-middle-of-three-clocks) in place of giving no date. In those seeds alone, and only after a restore or a twin, the judge lets an order whose id lies in the future be listed above a newer one. That is the stated limit of two wrong clocks.
 - `JudgeTest.aSplitThatOnlyATwinGrantedIsAskedForAgain` needs a twin that takes an operator's key while both providers are down, which no twin does any more. It gets one from the plant `AbsentWitnesses`, and asserts the same.
+
+### Ticks on a busy core
+
+- `PaceTest` expected ticks of 13 to 14 ms at a busy share of 65%. The rule has changed, so it expects that at 89%, and 10 ms at 80%. It tests no fault.

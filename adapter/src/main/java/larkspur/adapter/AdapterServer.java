@@ -1,9 +1,9 @@
 package larkspur.adapter;
 
-import larkspur.transport.Batches;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import larkspur.transport.Batches;
 import larkspur.transport.BearerCheck;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpRequest;

@@ -1,8 +1,8 @@
 package larkspur.adapter;
 
-import larkspur.transport.Batches;
 import java.util.Set;
 import java.util.TreeSet;
+import larkspur.transport.Batches;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 

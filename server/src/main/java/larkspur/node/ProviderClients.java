@@ -1,9 +1,9 @@
 package larkspur.node;
 
-import larkspur.transport.BatchingClient;
 import java.net.URI;
 import larkspur.tracing.TracedCalls;
 import larkspur.tracing.Tracing;
+import larkspur.transport.BatchingClient;
 import larkspur.transport.ClientLimits;
 import larkspur.transport.Http2Client;
 import larkspur.transport.NettyLoop;

@@ -1,7 +1,5 @@
 package larkspur.node;
 
-import larkspur.transport.BatchingClient;
-import larkspur.transport.Batches;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
@@ -35,6 +33,8 @@ import larkspur.platform.Disk;
 import larkspur.platform.Releases;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
+import larkspur.transport.Batches;
+import larkspur.transport.BatchingClient;
 import larkspur.transport.Exchange;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;

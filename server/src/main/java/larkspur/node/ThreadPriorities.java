@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.replication.Machine;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import larkspur.replication.Machine;
 
 /**
  * Keeps checkpoints, merges, TLS handshakes and the compilers to a tenth of the core each while the loop wants it. As its equals they take a third to

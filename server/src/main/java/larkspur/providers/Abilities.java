@@ -1,11 +1,11 @@
 package larkspur.providers;
 
-import larkspur.transport.Batches;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.engine.fence.Witness;
 import larkspur.platform.Feature;
+import larkspur.transport.Batches;
 
 /** What a cluster requires of its adapters. An adapter declares its abilities by these names, and may declare others. */
 public final class Abilities {
@@ -25,7 +25,8 @@ public final class Abilities {
 
     /** All that a cluster of this release may require or use. */
     public static List<String> all() {
-        return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY)).toList();
+        return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY))
+                .toList();
     }
 
     /** The abilities that a cluster at this version requires of the provider, and that are not among the declared ones. */

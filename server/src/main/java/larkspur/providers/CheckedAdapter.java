@@ -1,6 +1,5 @@
 package larkspur.providers;
 
-import larkspur.transport.Batches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import larkspur.engine.fence.Witness;
 import larkspur.events.Operation;
 import larkspur.platform.Loop;
 import larkspur.platform.Releases;
+import larkspur.transport.Batches;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package larkspur.node;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +41,9 @@ class ThreadPrioritiesTest {
     @EnabledOnOs(OS.LINUX)
     void theLoopGetsAShortSliceAndKeepsItsPriority() throws Exception {
         Path scheduling = Path.of("/proc/thread-self/sched");
-        assumeTrue(Files.exists(scheduling) && Files.readString(scheduling).contains("se.slice"), "The kernel shows no slices");
+        assumeTrue(
+                Files.exists(scheduling) && Files.readString(scheduling).contains("se.slice"),
+                "The kernel shows no slices");
         int usual = niceOfThisThread();
         FutureTask<String> slice = new FutureTask<>(() -> {
             priorities.lower();

@@ -99,9 +99,7 @@ final class Caller {
     }
 
     private Exchange record(Exchange.Builder request, Try ended) {
-        request.setNode(ended.node())
-                .setResend(ended.resend())
-                .setSentMicros(clock.micros(ended.sentNanos()));
+        request.setNode(ended.node()).setResend(ended.resend()).setSentMicros(clock.micros(ended.sentNanos()));
         Requests.addAnswer(ended.result(), request);
         Exchange exchange = request.build();
         history.accept(exchange);
@@ -118,8 +116,6 @@ final class Caller {
     private String otherNode(String customer) {
         List<String> all = leaders();
         List<String> own = lane.router().topology().nodesOf(customer);
-        return all.size() > 1
-                ? all.get((all.indexOf(own.getFirst()) + 1) % all.size())
-                : own.get(1 % own.size());
+        return all.size() > 1 ? all.get((all.indexOf(own.getFirst()) + 1) % all.size()) : own.get(1 % own.size());
     }
 }

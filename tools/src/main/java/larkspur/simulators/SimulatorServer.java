@@ -1,6 +1,5 @@
 package larkspur.simulators;
 
-import larkspur.transport.Batches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import larkspur.transport.Batches;
 import larkspur.transport.BearerCheck;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;

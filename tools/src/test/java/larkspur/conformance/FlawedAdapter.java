@@ -1,8 +1,5 @@
 package larkspur.conformance;
 
-import larkspur.transport.Exchange;
-import larkspur.transport.Batches;
-import java.util.stream.IntStream;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,7 +15,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.transport.Batches;
+import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -78,10 +78,11 @@ final class FlawedAdapter implements AutoCloseable {
         List<Exchange> calls = new ArrayList<>();
         new Batches(calls::add).handle(whole);
         List<Exchange> answered = flaw == Flaw.NUMBERS_A_BATCHS_ANSWERS_WRONGLY ? calls.reversed() : calls;
-        IntStream.range(0, calls.size()).forEach(index -> Thread.startVirtualThread(() -> {
-            HttpResponse response = answer(calls.get(index).request());
-            loop.execute(() -> answered.get(index).respond(response));
-        }));
+        IntStream.range(0, calls.size())
+                .forEach(index -> Thread.startVirtualThread(() -> {
+                    HttpResponse response = answer(calls.get(index).request());
+                    loop.execute(() -> answered.get(index).respond(response));
+                }));
     }
 
     URI url() {

@@ -63,7 +63,12 @@ final class BatchLines {
      * @throws IllegalArgumentException with words for the caller, if any line is not a call
      */
     static List<HttpRequest> read(HttpRequest batch) {
-        Headers shared = batch.headers().without(CONTENT_TYPE).withoutVarying().without("content-length").without(KEY).with(JSON);
+        Headers shared = batch.headers()
+                .without(CONTENT_TYPE)
+                .withoutVarying()
+                .without("content-length")
+                .without(KEY)
+                .with(JSON);
         byte[] bytes = batch.body();
         List<HttpRequest> calls = new ArrayList<>();
         for (int start = 0; start < bytes.length; ) {
@@ -143,7 +148,8 @@ final class BatchLines {
         }
 
         HttpRequest toRequest(Headers shared) {
-            return new HttpRequest("POST", PATH, "", shared.without(CONTENT_TYPE).with(TEXT), ByteBufUtil.getBytes(bytes));
+            return new HttpRequest(
+                    "POST", PATH, "", shared.without(CONTENT_TYPE).with(TEXT), ByteBufUtil.getBytes(bytes));
         }
 
         void clear() {

@@ -52,7 +52,7 @@ public final class Pace {
         double traffic = Math.min(1, 1e9 * requestsANanosecond / USUAL_REQUESTS_A_SECOND);
         double work = Math.min(1, busyShare / USUAL_SHARE);
         double stretch = Math.clamp((busyShare - NEARLY_FULL) / (FULL - NEARLY_FULL), 0, 1);
-        return Duration.ofNanos((long) (USUAL.toNanos() * Math.max(traffic, work * work)
-                + (LONGEST.toNanos() - USUAL.toNanos()) * stretch));
+        return Duration.ofNanos((long)
+                (USUAL.toNanos() * Math.max(traffic, work * work) + (LONGEST.toNanos() - USUAL.toNanos()) * stretch));
     }
 }

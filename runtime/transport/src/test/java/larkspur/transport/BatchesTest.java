@@ -81,7 +81,8 @@ class BatchesTest {
         mixed.add(HttpRequest.post("/v1/book", SHARED.with("idempotency-key", "a key"), "{}".getBytes(UTF_8)));
         mixed.add(HttpRequest.post("/v1/book", SHARED.with("idempotency-key", "large"), new byte[9000]));
         mixed.add(HttpRequest.post("/v1/lookup", SHARED, "{}".getBytes(UTF_8)));
-        mixed.add(HttpRequest.post("/v1/book", Headers.of("position", "p2", "idempotency-key", "k"), "{}".getBytes(UTF_8)));
+        mixed.add(HttpRequest.post(
+                "/v1/book", Headers.of("position", "p2", "idempotency-key", "k"), "{}".getBytes(UTF_8)));
 
         send(client, Rig.PATIENCE, mixed).forEach(CompletableFuture::join);
         allowBatches(client, false);
@@ -93,7 +94,8 @@ class BatchesTest {
     @ParameterizedTest
     @ValueSource(ints = {400, 404, 413, 500})
     void aBatchThatIsTurnedDownLeavesItsCallsInDoubtAndTheNextGoSingly(int status) {
-        HttpClient client = client(exchange -> exchange.respond(HttpResponse.of(status, "text/plain", "0 200 {}\n".getBytes(UTF_8))));
+        HttpClient client = client(
+                exchange -> exchange.respond(HttpResponse.of(status, "text/plain", "0 200 {}\n".getBytes(UTF_8))));
 
         assertThat(send(client, Rig.PATIENCE, calls(CALLS)))
                 .allMatch(result -> result.join().equals(new InDoubt("its batch was answered " + status)));
@@ -103,7 +105,17 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "0 200 {\"cut\":", "1 200 {}\n", "4 200 {}\n", "0 20 {}\n", "0 2000 {}\n", "<html>\n", "\n0 200 {}\n"})
+    @ValueSource(
+            strings = {
+                "",
+                "0 200 {\"cut\":",
+                "1 200 {}\n",
+                "4 200 {}\n",
+                "0 20 {}\n",
+                "0 2000 {}\n",
+                "<html>\n",
+                "\n0 200 {}\n"
+            })
     void noCallGetsAnAnswerFromALineThatIsCutRepeatedOrUnreadable(String rest) {
         HttpClient client = client(exchange -> {
             Exchange.Pieces pieces = exchange.respondInPieces(200, Headers.NONE);
@@ -118,13 +130,22 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"book", "book {}", "book idempotency-key {}", "../sim idempotency-key=k {}", "book idempotency-key=k"})
+    @ValueSource(
+            strings = {
+                "book",
+                "book {}",
+                "book idempotency-key {}",
+                "../sim idempotency-key=k {}",
+                "book idempotency-key=k"
+            })
     void aBatchWithALineThatIsNoCallRunsNone(String line) {
         List<Exchange> handled = new CopyOnWriteArrayList<>();
         HttpClient client = new Http2Client(rig.loop, Rig.url(rig.serve(new Batches(handled::add))));
         byte[] body = ("book idempotency-key=k {}\n" + line).getBytes(UTF_8);
 
-        HttpResponse answer = (HttpResponse) rig.send(client, HttpRequest.post(BatchLines.PATH, Headers.NONE, body), Rig.PATIENCE).join();
+        HttpResponse answer =
+                (HttpResponse) rig.send(client, HttpRequest.post(BatchLines.PATH, Headers.NONE, body), Rig.PATIENCE)
+                        .join();
 
         assertThat(answer.status()).isEqualTo(400);
         assertThat(answer.text()).startsWith("line 1 ");
@@ -134,7 +155,8 @@ class BatchesTest {
     @Test
     void aBatchIsServedOverHttp1() throws IOException {
         String body = "book idempotency-key=a {}\r\nvoid idempotency-key=b {}";
-        try (Socket socket = Rig.connect(rig.serve(new Batches(Rig::echo)).address().getPort())) {
+        try (Socket socket =
+                Rig.connect(rig.serve(new Batches(Rig::echo)).address().getPort())) {
             socket.getOutputStream()
                     .write("POST /v1/batch HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
                             .formatted(body.length(), body)
@@ -166,7 +188,9 @@ class BatchesTest {
     private static List<HttpRequest> calls(int count) {
         return IntStream.range(0, count)
                 .mapToObj(n -> HttpRequest.post(
-                        "/v1/book", SHARED.with("idempotency-key", "k=" + n), ("{\"n\": \"é " + n + "\"}").getBytes(UTF_8)))
+                        "/v1/book",
+                        SHARED.with("idempotency-key", "k=" + n),
+                        ("{\"n\": \"é " + n + "\"}").getBytes(UTF_8)))
                 .toList();
     }
 

@@ -76,7 +76,11 @@ final class CallAges {
             if (!kind.cohorts.isEmpty()) {
                 Cohort oldest = kind.cohorts.firstEntry().getValue();
                 all.add(new OldestWork(
-                        kind.name, kind.replayed, kind.pending, Math.max(0, nowMillis - oldest.sinceMillis), oldest.error));
+                        kind.name,
+                        kind.replayed,
+                        kind.pending,
+                        Math.max(0, nowMillis - oldest.sinceMillis),
+                        oldest.error));
             }
         }
         return all;

@@ -73,7 +73,11 @@ public final class AdaptiveGate implements Gate {
      * @param readingNanos how long this node takes, while it runs, to settle the answers that have reached it
      */
     public AdaptiveGate(
-            LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint, LongSupplier readingNanos) {
+            LongSupplier nanoTime,
+            RandomGenerator random,
+            IntSupplier nodes,
+            Endpoint endpoint,
+            LongSupplier readingNanos) {
         this.readingNanos = readingNanos;
         this.endpoint = endpoint;
         this.room = new Room(() -> Math.min(MAX_IN_FLIGHT, endpoint.concurrency()));

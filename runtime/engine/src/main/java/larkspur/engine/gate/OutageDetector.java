@@ -1,9 +1,9 @@
 package larkspur.engine.gate;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import larkspur.engine.gate.Gate.Lane;
 
 /**
