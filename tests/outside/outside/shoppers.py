@@ -45,7 +45,10 @@ class Shoppers:
                     due += late_s  # a starved client offers less, rather than falling ever further behind
                 if self.closed.is_set():
                     return
-                tasks.create_task(self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks))
+                if number % 80 == 19:
+                    tasks.create_task(self._shop_in_tabs(number))
+                else:
+                    tasks.create_task(self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks))
 
     async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
         dice = random.Random(f"{self._seed}/{number}")
@@ -80,6 +83,14 @@ class Shoppers:
                 parcels = (self._client.ship(customer, view.id, f"JD{dice.randrange(3)}") for _ in range(2))
                 await asyncio.gather(*parcels, *(self._client.erase(customer) for _ in range(dice.randrange(2))))
                 await self._client.read(customer, view.id)
+
+    async def _shop_in_tabs(self, number: int) -> None:
+        """A new customer orders in two tabs at once, and may have only one of the orders."""
+        dice, customer = random.Random(f"{self._seed}/{number}"), f"tabs|{number}"
+        self.customers.add(customer)
+        claims = [{"name": "sale", "quantity": 2, "limit": 3, "until": "2999-01-01T00:00:00Z"}]
+        tabs = [self._intent(dice, 2 * number + tab, customer, f"tab-{tab}", claims=claims) for tab in range(2)]
+        await asyncio.gather(*map(self._place, tabs))
 
     async def await_refunds(self, limit_s: float) -> None:
         """The cluster's counts don't show a pending refund, so this reads the orders that may have one."""
@@ -147,7 +158,7 @@ class Shoppers:
         while (left_s := until - time.monotonic()) > 0 and not self.closed.is_set():
             await asyncio.sleep(min(left_s, 2))
 
-    def _intent(self, dice: random.Random, number: int, customer: str, key: str) -> Intent:
+    def _intent(self, dice: random.Random, number: int, customer: str, key: str, **fields: Any) -> Intent:
         skus = [f"SKU-{sku}" for sku in dice.sample(range(500), dice.choice((1, 1, 2, 2, 3, 8)))]
         if dice.random() < 0.15:
             skus.append(dice.choice(list(SCARCE_STOCK)))
@@ -169,7 +180,7 @@ class Shoppers:
         }
         if number % 3 == 0:
             _add_details(body, number)
-        intent = Intent(number, customer, key, body)
+        intent = Intent(number, customer, key, body | fields)
         self._recorder.add(intent)
         return intent
 

@@ -16,9 +16,9 @@ from .verdicts import Verdicts
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
 CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
 PROVIDERS = ("payment", "warehouse")
-REFUSALS = ("backlog_full", "storage_full")
+REFUSALS = ("backlog_full", "storage_full", "limit_reached")
 DOCUMENTED = {
-    "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
+    "place": {(202, None), (409, "limit_reached"), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "challenged": {(409, "stale_token")},
     "foreign": {(404, "not_found")},
     "forbidden": {(403, "forbidden")},

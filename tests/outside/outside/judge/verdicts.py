@@ -52,6 +52,7 @@ PROMISES = {
     "D19": "One key makes one refund, which is paid once and within the total",
     "D20": "One key adds one shipment to a confirmed order, and it stays",
     "D21": "An erasure takes its customer's addresses and metadata out of all later answers, and nothing else",
+    "D22": "No customer gets more than a claim's limit, and none is refused below it",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
@@ -65,6 +66,7 @@ UNTIMED_PROMISES = (
     "D19",
     "D20",
     "D21",
+    "D22",
 )
 STORIES_KEPT = 5
 
