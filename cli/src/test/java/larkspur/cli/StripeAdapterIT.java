@@ -253,6 +253,73 @@ class StripeAdapterIT {
         return done.get();
     }
 
+    @Test
+    void guestsMeetChallengesAndReplaceCardsThroughRestartsAndARestore() throws Exception {
+        try (var postgres = new Postgres();
+                var started = TestCluster.up(dir.resolve("cluster"), "--shards=2", "--warm-up=0s")) {
+            cluster = started;
+            shop = cluster.storefront(0);
+            foundAgainOnTheAdapter(postgres.createDatabase());
+
+            JsonNode failed = checkOut("failed", "pm_authenticate", CHARGED);
+            stripe.account.answerChallenges(false);
+            shop.change(failed, "waits/payment/wake", "");
+            awaitNeed(failed, "payment_token");
+            shop.change(failed, "waits/payment/pass", "{\"payment_token\": \"pm_good\"}");
+            shop.awaitField(failed, "charge", "charged");
+
+            JsonNode passed = checkOut("passed", "pm_authenticate", CHARGED);
+            JsonNode processing = checkOut("processing", "pm_processing", CHARGED);
+            JsonNode cancelled = checkOut("cancelled", "pm_authenticate", NONE);
+            shop.change(passed, "waits/payment/wake", "");
+            stopNodes();
+            adapter.destroyForcibly().waitFor();
+            stripe.account.answerChallenges(true);
+            stripe.account.finishProcessing();
+            adapter = adapterCommand.start();
+            startNodes();
+            shop.change(cancelled, "cancel", "{}");
+            for (JsonNode order : List.of(passed, processing)) {
+                shop.change(order, "waits/payment/wake", "");
+                shop.awaitField(order, "charge", "charged");
+            }
+            shop.awaitField(cancelled, "hold", "none");
+
+            JsonNode copied = checkOut("copied", "pm_authenticate", NONE);
+            stopNodes();
+            shell("mkdir backup && cp -a cluster/data/node-* backup");
+            startNodes();
+            JsonNode lost = checkOut("lost", "pm_authenticate", NONE);
+            stopNodes();
+            stripe.account.answerChallenges(true);
+            shell("rm -r cluster/data/node-* && cp -a backup/* cluster/data");
+            cluster.run("restore").succeeded();
+            startNodes();
+            cluster.run("recover", "--replay").succeeded();
+            for (JsonNode order : List.of(copied, lost)) {
+                shop.awaitField(order, "status", "rejected");
+                shop.awaitField(order, "hold", "none");
+            }
+            requireExpectedMoney();
+        } finally {
+            Optional.ofNullable(adapter).ifPresent(Process::destroyForcibly);
+        }
+    }
+
+    private JsonNode checkOut(String key, String card, Money outcome) {
+        String json = "{\"payment\": {\"interactive\": true, \"tries\": 2},"
+                + new Basket("TEAPOT-1", card, "12345").json().substring(1);
+        JsonNode order = Storefront.body(shop.post("/v1/customers/guest-" + key + "/orders", key, json), 202);
+        expected.put(order.path("id").asString(), outcome);
+        awaitNeed(order, "action");
+        return order;
+    }
+
+    private void awaitNeed(JsonNode order, String need) {
+        await().atMost(Run.PATIENCE)
+                .until(() -> shop.read(order).at("/waits/0/needs").asString("").equals(need));
+    }
+
     private JsonNode place(String key, String card, Money outcome) {
         JsonNode order =
                 Storefront.body(shop.place("customer-" + key, key, new Basket("TEAPOT-1", card, "12345")), 202);

@@ -54,6 +54,19 @@ public final class ApiRequests {
                 OrderClient.JSON.writeValueAsBytes(note.isEmpty() ? Map.of() : Map.of("note", note)));
     }
 
+    public HttpRequest wakePayment(String customer, String id) {
+        return HttpRequest.post(order(customer, id) + "/waits/payment/wake", bearer, new byte[0]);
+    }
+
+    public HttpRequest replaceCard(String customer, String id, String key, String paymentToken) {
+        return change(
+                customer,
+                id,
+                "/waits/payment/pass",
+                key,
+                OrderClient.JSON.writeValueAsBytes(Map.of("payment_token", paymentToken)));
+    }
+
     /** With no amount, it asks for all that is left. */
     public HttpRequest refund(String customer, String id, String key, OptionalLong amount) {
         String json = amount.isPresent() ? "{\"amount\":" + amount.getAsLong() + "}" : "{}";

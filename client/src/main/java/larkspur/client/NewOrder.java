@@ -19,7 +19,8 @@ public record NewOrder(
         List<Claim> claims,
         @Nullable String reference,
         Map<String, String> privateMetadata,
-        List<WaitTerms> waits) {
+        List<WaitTerms> waits,
+        @Nullable Checkout payment) {
     public NewOrder {
         lines = List.copyOf(lines);
         adjustments = List.copyOf(adjustments);
@@ -40,7 +41,7 @@ public record NewOrder(
             Address shipTo,
             List<Adjustment> adjustments,
             Map<String, String> metadata) {
-        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of());
+        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of(), null);
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
@@ -54,12 +55,23 @@ public record NewOrder(
                 claims,
                 reference,
                 privateMetadata,
-                waits);
+                waits,
+                payment);
     }
 
     public NewOrder withMetadata(Map<String, String> all) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, all, claims, reference, privateMetadata, waits);
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                all,
+                claims,
+                reference,
+                privateMetadata,
+                waits,
+                payment);
     }
 
     public NewOrder withClaims(Claim... all) {
@@ -73,19 +85,30 @@ public record NewOrder(
                 List.of(all),
                 reference,
                 privateMetadata,
-                waits);
+                waits,
+                payment);
     }
 
     /** Your own number for the order, which the feed and the providers get too. */
     public NewOrder withReference(String number) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, number, privateMetadata, waits);
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                metadata,
+                claims,
+                number,
+                privateMetadata,
+                waits,
+                payment);
     }
 
     /** Metadata that neither the customer nor a provider sees. */
     public NewOrder withPrivateMetadata(Map<String, String> all) {
         return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all, waits);
+                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all, waits, payment);
     }
 
     public NewOrder withWaits(WaitTerms... all) {
@@ -99,7 +122,23 @@ public record NewOrder(
                 claims,
                 reference,
                 privateMetadata,
-                List.of(all));
+                List.of(all),
+                payment);
+    }
+
+    public NewOrder withPayment(Checkout checkout) {
+        return new NewOrder(
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                metadata,
+                claims,
+                reference,
+                privateMetadata,
+                waits,
+                checkout);
     }
 
     /** Leaves out the payment token. */

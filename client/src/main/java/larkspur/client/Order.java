@@ -86,10 +86,11 @@ public record Order(
             @JsonProperty("wait") @Nullable String waitName) {}
 
     /**
-     * One of the waits that the order was placed with.
+     * One of the waits that the order was placed with, or the one named {@code payment}.
      *
      * @param until when it times out, once it has opened
      * @param by who has passed it, or {@code timeout}
+     * @param needs of the wait {@code payment}: {@code action} or {@code payment_token}
      */
     public record Wait(
             String name,
@@ -100,7 +101,10 @@ public record Order(
             @Nullable Instant until,
             @Nullable Instant endedAt,
             @Nullable String by,
-            @Nullable String note) {
+            @Nullable String note,
+            @Nullable String needs,
+            int triesLeft,
+            @Nullable String declineCode) {
         /** A wait is closed if its order has ended before it was passed. */
         public enum State {
             AHEAD,

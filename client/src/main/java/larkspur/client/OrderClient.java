@@ -112,6 +112,19 @@ public final class OrderClient implements AutoCloseable {
         return change(call(customer, requests.pass(customer, id, wait, note)), Order.class, "Can't pass the wait");
     }
 
+    /** Has the provider asked what has become of a payment that waits for an action. It is only a hint, and is safe to repeat. */
+    public Change<Order> wakePayment(String customer, String id) {
+        return change(call(customer, requests.wakePayment(customer, id)), Order.class, "Can't wake the payment");
+    }
+
+    /** Gives another card to a payment that waits for one. The key names this one try, and the order shows how it went. */
+    public Change<Order> replaceCard(String customer, String id, String key, String paymentToken) {
+        return change(
+                call(customer, requests.replaceCard(customer, id, key, paymentToken)),
+                Order.class,
+                "Can't replace the card");
+    }
+
     /** Refunds this much of a charged order. The key names this one refund, and every call with it gets the same. */
     public Change<Refund> refund(String customer, String id, String key, long amount) {
         return refund(customer, id, key, OptionalLong.of(amount));

@@ -85,6 +85,7 @@ final class IntakeSplit {
                         Tables.ORDERS,
                         Tables.CLIENT_KEYS,
                         Tables.CLAIMS,
+                        Tables.AWAITED_SHOPPERS,
                         Tables.SOUGHT_KEYS,
                         Tables.LATE_EVENTS,
                         Tables.WAITING_REFUNDS,

@@ -26,14 +26,14 @@ record Challenging(StepWork work, OpenStep step) {
     }
 
     /** Whether this authorization told the provider that the shopper is there. */
-    boolean isInteractive(Call call) {
+    static boolean isInteractive(OpenStep step, Call call) {
         return call.operation() == Operation.AUTHORIZE
                 && !CallRequest.in(call).renews()
                 && PackedBasket.of(step.subject.body()).checkout() != null;
     }
 
     void challenged(Call authorization, Verdict verdict) {
-        if (isInteractive(authorization)) {
+        if (isInteractive(step, authorization)) {
             step.enter(new Parked(authorization.withDoubt(true)));
             step.publish(step.replay, new ShopperNeeded(verdict.getReceipt()));
         } else {
@@ -70,7 +70,7 @@ record Challenging(StepWork work, OpenStep step) {
                 work.decide(waiting.withDoubt(false), verdict);
             }
             case DECLINED -> {
-                step.reverse(waiting.key(), waiting.withNextKey());
+                step.reverse(waiting.key(), withCard(waiting.withNextKey(), ""));
                 step.publish(step.replay, new PaymentDeclined(verdict.getReceipt(), verdict.getCode()));
             }
             default -> step.publish(step.replay, new ShopperNeeded(verdict.getReceipt()));
@@ -92,9 +92,8 @@ record Challenging(StepWork work, OpenStep step) {
         if (next == null || next.inDoubt()) {
             return;
         }
-        CallRequest old = CallRequest.in(next);
-        Call call = step.asking(next, CallRequest.toPay(old.amount(), old.currency(), token, old.keyDigest()))
-                .inReplay(step.replay);
+
+        Call call = withCard(next, token).inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);
             if (reversing.refused() != null) {
@@ -104,6 +103,11 @@ record Challenging(StepWork work, OpenStep step) {
             step.submit(call);
             step.enter(new Calling());
         }
+    }
+
+    private Call withCard(Call authorization, String token) {
+        CallRequest old = CallRequest.in(authorization);
+        return step.asking(authorization, CallRequest.toPay(old.amount(), old.currency(), token, old.keyDigest()));
     }
 
     private @Nullable Call askedAbout(Call resume) {

@@ -112,6 +112,10 @@ final class StepRecovery implements Recoverable {
             OpenStep step = new OpenStep(rules, layout, work);
             String newToken = newToken(step, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
             String token = takeToken(step, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
+            if (outcome.getCardReplaced()
+                    && !isOwn(step, keyOf(step, outcome.getPlans(rules.step().getNumber())))) {
+                token = "";
+            }
             replace(step, outcome, newToken.isEmpty() ? token : newToken, !newToken.isEmpty());
         }
     }

@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import java.util.Set;
+import larkspur.events.CallRequest;
 import larkspur.events.OrderEvent.RefusalConfirmed;
 import larkspur.events.OrderEvent.RefusalQueried;
 import larkspur.events.Steps;
@@ -68,7 +69,11 @@ record Undoing(OpenStep step) {
         } else {
             step.amend(new Parked(reversing.made(), reversing.next()));
             // This is news of the parked call. The undo may belong to a later replay, whose call is yet to come.
-            announceUndone(reversing.next().replay());
+            // One that has no card yet is not announced, since the event could cross the shopper's next card.
+            if (!CallRequest.in(reversing.next()).paymentToken().isEmpty()
+                    || !Challenging.isInteractive(step, reversing.next())) {
+                announceUndone(reversing.next().replay());
+            }
         }
     }
 

@@ -103,6 +103,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/customers/{customer}/orders/{id}/refunds", EITHER_KEY, orders::refund),
                 post("/v1/customers/{customer}/orders/{id}/shipments", EITHER_KEY, orders::addShipment),
                 post("/v1/customers/{customer}/orders/{id}/waits/{name}/pass", EITHER_KEY, orders::pass),
+                post("/v1/customers/{customer}/orders/{id}/waits/{name}/wake", EITHER_KEY, orders::wake),
                 post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 post("/v1/customers/{customer}/erase", OPERATOR, new ErasureEndpoint(loop, shards)::erase),
                 get("/v1/orders/{id}", EITHER_KEY, searches::find),

@@ -25,7 +25,15 @@ final class OrderInput {
     static final int MAX_QUANTITY = 1_000_000;
 
     private static final Shape ORDER = Shape.requiring("lines", "currency", "ship_to")
-            .allowing("payment_token", "adjustments", "metadata", "waits", "claims", "reference", "private_metadata");
+            .allowing(
+                    "payment_token",
+                    "adjustments",
+                    "metadata",
+                    "waits",
+                    "claims",
+                    "payment",
+                    "reference",
+                    "private_metadata");
     private static final Shape LINE =
             Shape.requiring("sku", "quantity", "unit_price").allowing("metadata");
     private static final Shape ADDRESS = Shape.requiring("name", "line1", "city", "country")
@@ -77,6 +85,8 @@ final class OrderInput {
                 case "metadata" ->
                     basket.bytes(
                             Basket.METADATA_FIELD_NUMBER, MetadataInput.read(in).toByteArray());
+                case "payment" ->
+                    optional(Feature.CHECKOUT, field, Basket.CHECKOUT_FIELD_NUMBER, CheckoutInput.read(in));
                 case "claims" -> optional(Feature.CLAIMS, field, Basket.CLAIMS_FIELD_NUMBER, ClaimsInput.read(in));
                 case "reference" ->
                     optional(

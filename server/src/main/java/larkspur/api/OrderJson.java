@@ -87,6 +87,8 @@ final class OrderJson {
     private static final byte[] ENDED_AT = fragment(",'ended_at':");
     private static final byte[] NOTE = fragment(",'note':");
     private static final Words<Wait.State> WAIT_STATE = new Words<>(Wait.State.class, ",'state':");
+    private static final Words<Wait.Need> NEEDS = new Words<>(Wait.Need.class, ",'needs':");
+    private static final byte[] TRIES_LEFT = fragment(",'tries_left':");
     private static final byte[] HISTORY = fragment(",'history':[");
     /** By step, each entry up to its time. */
     private static final List<Words<Outcome>> ENTRIES = IntStream.rangeClosed(0, Step.DONE_VALUE)
@@ -238,6 +240,10 @@ final class OrderJson {
             json.raw(BEFORE).string(Steps.waitsAt(terms.getBefore()));
             json.raw(TIMEOUT).string(Durations.text(Duration.ofMillis(terms.getTimeoutMillis())));
             json.raw(THEN).string(terms.getPassesAtTimeout() ? "pass" : "cancel");
+            if (wait.getNeeds() != Wait.Need.NOTHING) {
+                json.raw(NEEDS.of(wait.getNeeds())).raw(TRIES_LEFT).number(wait.getTriesLeft());
+                json.raw(DECLINE_CODE).stringOrNull(wait.getDeclineCode());
+            }
             times.write(json.raw(WAIT_STATE.of(wait.getState())).raw(UNTIL), wait.getUntil());
             times.write(json.raw(ENDED_AT), wait.getEnd().getAt());
             json.raw(BY).stringOrNull(wait.getEnd().getBy());

@@ -150,7 +150,7 @@ final class Problem extends RuntimeException {
                                 "order_unknown",
                                 "The cluster has no order with this id. Either the id is wrong, or a restore or old data folders have lost the order. If it was accepted, tell an operator, or place it again under its Idempotency-Key.")
                         .retryAfter(5, 30);
-            case KEY_REUSED -> keyReused("an order, a refund or a shipment");
+            case KEY_REUSED -> keyReused("an order, a card, a refund or a shipment");
             case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");
             case KEY_EXPIRED ->
                 new Problem(
@@ -190,6 +190,11 @@ final class Problem extends RuntimeException {
             case WAIT_CLOSED ->
                 new Problem(
                         409, "wait_closed", "The order has been cancelled, or has ended before this wait was passed.");
+            case NO_CARD_NEEDED ->
+                new Problem(
+                        409,
+                        "no_card_needed",
+                        "The order is not waiting for another card. Read it to see how its payment stands.");
             case NOT_CONFIRMED -> new Problem(409, "not_confirmed", "Only a confirmed order takes a shipment.");
             case TOO_MANY_SHIPMENTS ->
                 new Problem(

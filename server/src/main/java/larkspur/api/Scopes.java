@@ -15,7 +15,7 @@ final class Scopes {
         return switch (route.name()) {
             case ORDER + "refunds" -> "refund";
             case ORDER + "cancel" -> "cancel";
-            case ORDER + "waits/{name}/pass" -> "pass:" + call.waitName();
+            case ORDER + "waits/{name}/pass", ORDER + "waits/{name}/wake" -> "pass:" + call.waitName();
             // Addresses of stores and webhooks may hold secrets.
             case "GET " + SettingsEndpoints.PATH -> OPERATE;
             default -> route.method().equals("GET") ? "read" : OPERATE;

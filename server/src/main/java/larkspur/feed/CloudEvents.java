@@ -92,7 +92,10 @@ final class CloudEvents {
                     + HexFormat.of().toHexDigits(event.getShipment().getKeyDigest());
         }
         if (event.hasWait()) {
-            return name(event.getKind()) + "." + event.getWait().getTerms().getName();
+            return name(event.getKind()) + "." + event.getWait().getTerms().getName()
+                    + (event.getWait().getOpening() == 0
+                            ? ""
+                            : "." + event.getWait().getOpening());
         }
         if (!event.getOccasion().isEmpty()) {
             return name(event.getKind()) + "." + event.getOccasion();
@@ -126,6 +129,9 @@ final class CloudEvents {
                     .writeStringProperty("before", Steps.waitsAt(wait.getTerms().getBefore()));
             writeIfAny(json, "until", wait.getUntil() == 0 ? "" : time(wait.getUntil()));
             writeIfAny(json, "by", wait.getEnd().getBy());
+            writeIfAny(json, "needs", wait.getNeeds() == Wait.Need.NOTHING ? "" : name(wait.getNeeds()));
+            writeIfAny(json, "payment_reference", wait.getPaymentReference());
+            writeIfAny(json, "decline_code", wait.getDeclineCode());
         }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));

@@ -26,6 +26,11 @@ class LinesAndClaimsTest {
             'claims':[{'name':'a','quantity':0,'limit':2,'until':'2030-01-01'}]   | claims[0].quantity | from 1
             'claims':[{'name':'a','quantity':1,'limit':1001,'until':'2030-01-01'}] | claims[0].limit   | to 1000
             'claims':[{'name':'a','quantity':1,'limit':2,'until':'2030-01-01'},{'name':'a '}] | claims[1].name | earlier claim
+            'payment':{'tries':2}                                                 | payment.interactive | missing
+            'payment':{'interactive':false,'tries':2}                             | payment.interactive | must be true
+            'payment':{'interactive':true,'tries':11}                             | payment.tries      | to 10
+            'payment':{'interactive':true,'timeout':'0s'}                         | payment.timeout    | 1s
+            'payment':{'interactive':true,'return_url':'/done'}                   | payment.return_url | whole URL
             """)
     void aBadPartOfAnOrderIsNamed(String part, String field, String cause) {
         assertInvalid(rig.post(ORDERS, PLACING, orderWith(part)), field, cause);
@@ -58,6 +63,15 @@ class LinesAndClaimsTest {
         assertThat(basketAt(5, "'claims':[]")).isEqualTo(basketAt(5, "'claims':null"));
         assertThatThrownBy(() -> basketAt(5, "'claims':[" + CLAIM.formatted("a", "2030-01-01") + "]"))
                 .isInstanceOf(Problem.class)
+                .hasMessageContaining("cluster version 6");
+    }
+
+    @Test
+    void aPaymentsDefaultsMayBeSpelledOut() {
+        assertThat(basketAt(6, "'payment':{'interactive':true}"))
+                .isEqualTo(basketAt(6, "'payment':{'interactive':true,'tries':1,'timeout':'30m'}"));
+        assertThat(basketAt(5, "'payment':{'interactive':false}")).isEqualTo(basketAt(5, "'payment':null"));
+        assertThatThrownBy(() -> basketAt(5, "'payment':{'interactive':true}"))
                 .hasMessageContaining("cluster version 6");
     }
 

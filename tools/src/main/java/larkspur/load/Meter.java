@@ -33,7 +33,7 @@ final class Meter {
         Tally tally = at(lastTry.getDueMicros());
         Kind kind = switch (lastTry.getRead().getChangeCase()) {
             case CANCEL -> Kind.CANCEL;
-            case PASS -> Kind.PASS;
+            case PASS, WAKE, CARD -> Kind.PASS;
             case REFUND -> Kind.REFUND;
             case SHIPMENT -> Kind.SHIPMENT;
             case CHANGE_NOT_SET ->

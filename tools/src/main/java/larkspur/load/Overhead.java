@@ -65,6 +65,7 @@ final class Overhead {
         // The time that an order spends in a wait is not the pipeline's.
         if (order.getOld()
                 || seen.getWaitsCount() > 0
+                || seen.hasPaymentWait()
                 || ThreadLocalRandom.current().nextDouble() >= share) {
             return;
         }

@@ -26,6 +26,13 @@ final class PlaceJson {
             text(out, "payment_token", place.getPaymentToken());
             address(out, contents.getShipTo());
             claims(out, place.getClaimsList());
+            if (place.hasCheckout()) {
+                out.writeObjectPropertyStart("payment")
+                        .writeBooleanProperty("interactive", true)
+                        .writeStringProperty("timeout", place.getCheckout().getTimeoutMillis() + "ms")
+                        .writeNumberProperty("tries", place.getCheckout().getTries())
+                        .writeEndObject();
+            }
             waits(out, contents.getWaitsList());
             out.writeEndObject();
         }

@@ -42,6 +42,13 @@ public final class Requests {
                 yield switch (read.getChangeCase()) {
                     case CANCEL -> api.cancel(customer, read.getOrderId());
                     case PASS -> api.pass(customer, read.getOrderId(), read.getPass(), "");
+                    case WAKE -> api.wakePayment(customer, read.getOrderId());
+                    case CARD ->
+                        api.replaceCard(
+                                customer,
+                                read.getOrderId(),
+                                read.getCard().getKey(),
+                                read.getCard().getPaymentToken());
                     case REFUND -> refund(customer, read.getOrderId(), read.getRefund(), api);
                     case SHIPMENT ->
                         api.addShipment(

@@ -40,6 +40,7 @@ public final class RefusalFence {
             Refusal.BACKLOG_FULL,
             Refusal.STORAGE_FULL,
             Refusal.LIMIT_REACHED,
+            Refusal.NO_CARD_NEEDED,
             Refusal.NO_SUCH_LINE,
             Refusal.TOO_MANY_UNITS,
             Refusal.NOT_CHARGED,

@@ -15,6 +15,9 @@ public sealed interface Fact {
 
     record Authorized(long holdExpiresAt, String reference) implements Fact {}
 
+    /** The payment begins or ends a wait for its shopper. The reference is that of a payment which may yet hold, or "". */
+    record ShopperAwaited(String reference) implements Fact {}
+
     record Reserved() implements Fact {}
 
     /** The step has spoken of the order, so the steps before it are done. */

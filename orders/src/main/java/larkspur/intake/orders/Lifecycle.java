@@ -25,6 +25,7 @@ import larkspur.intake.orders.Fact.Reopened;
 import larkspur.intake.orders.Fact.Replayed;
 import larkspur.intake.orders.Fact.Reserved;
 import larkspur.intake.orders.Fact.Resumed;
+import larkspur.intake.orders.Fact.ShopperAwaited;
 import larkspur.intake.orders.Fact.SoldOut;
 import larkspur.intake.orders.Fact.Stuck;
 import larkspur.intake.orders.Fact.Undeliverable;
@@ -70,8 +71,12 @@ public final class Lifecycle {
         return switch (order.status) {
             case CONFIRMED -> CAPTURE | (order.owesDispatch() ? DISPATCH : 0);
             case CANCELLED -> UNDOING;
-            // A renewal's decline leaves goods to be released, and perhaps a booking to be undone.
-            case REJECTED -> order.reason == Reason.PAYMENT_DECLINED && order.replays.count() > 0 ? UNDOING : 0;
+            // A renewal's decline leaves goods to be released, and perhaps a booking to be undone. A
+            // checkout's may leave a challenge to be voided.
+            case REJECTED ->
+                order.reason == Reason.PAYMENT_DECLINED && (order.replays.count() > 0 || order.waits.hasPayment())
+                        ? UNDOING
+                        : 0;
             case PENDING, STUCK, REPLAYING, UNRECOGNIZED -> 0;
         };
     }
@@ -86,7 +91,7 @@ public final class Lifecycle {
                                 && !held.reference().isEmpty());
             case Reserved _ -> !order.isSettled();
             case Cancelled _ -> !order.isFinal();
-            case Ending _, FoundShort _ -> order.isUndecided();
+            case Ending _, FoundShort _, ShopperAwaited _ -> order.isUndecided();
             case Captured _ -> !order.free && order.charge != Charge.CHARGED;
             case Reached(Step step) -> step.getNumber() > order.step.getNumber();
             case Stuck _ -> order.isUnderWay();
@@ -114,6 +119,12 @@ public final class Lifecycle {
     static void apply(OrderState order, Fact fact, long at) {
         switch (fact) {
             case Authorized held -> authorize(order, held, at);
+            case ShopperAwaited(String reference) -> {
+                order.paymentReference = reference;
+                if (order.isUnderWay()) {
+                    Attempts.carryOn(order);
+                }
+            }
             case Reserved _ -> succeed(order, Step.STOCK, Outcome.RESERVED, at);
             case Confirmed booking -> {
                 History.stepEnded(order, Step.SHIPPING, Outcome.BOOKED, at);
@@ -137,7 +148,7 @@ public final class Lifecycle {
             case Declined(String reference, String code) -> {
                 History.add(order, Step.PAYMENT, Outcome.DECLINED, at);
                 end(order, Status.REJECTED, Reason.PAYMENT_DECLINED);
-                order.hold = Hold.NONE;
+                order.hold = order.waits.getPayment().hasWait() && !order.hasBeenAuthorized() ? order.hold : Hold.NONE;
                 order.paymentReference = reference;
                 order.declineCode = code;
             }

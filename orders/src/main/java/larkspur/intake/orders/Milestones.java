@@ -36,6 +36,12 @@ final class Milestones {
         List<FeedEvent.Builder> events = new ArrayList<>(2);
         if (!before.isFinal()) {
             Step reached = reached(before, after);
+            if (after.waits.getPayment().hasWait()) {
+                addPaymentsWait(
+                        before.waits.getPayment().getWait(),
+                        after.waits.getPayment().getWait(),
+                        events);
+            }
             if (passes(before, reached, Step.PAYMENT) && !skipsPayment(after)) {
                 events.add(event(Kind.PAYMENT_AUTHORIZED).setPaymentReference(after.paymentReference));
             }
@@ -100,6 +106,15 @@ final class Milestones {
         } else if (isNew && wait.getState() == Wait.State.PASSED) {
             events.add(event(Kind.WAIT_PASSED)
                     .setWait(told.setEnd(wait.getEnd().toBuilder().clearNote())));
+        }
+    }
+
+    private static void addPaymentsWait(Wait was, Wait wait, List<FeedEvent.Builder> events) {
+        if (wait.getOpening() != was.getOpening()) {
+            events.add(event(Kind.WAIT_OPENED).setWait(wait.toBuilder().clearDueMillis()));
+        } else if (wait.getState() != was.getState() && wait.getState() == Wait.State.PASSED) {
+            events.add(event(Kind.WAIT_PASSED)
+                    .setWait(Wait.newBuilder().setTerms(wait.getTerms()).setOpening(wait.getOpening())));
         }
     }
 

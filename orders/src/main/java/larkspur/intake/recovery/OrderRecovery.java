@@ -47,6 +47,7 @@ import larkspur.intake.v1.ListedOrder;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.PaymentWaits;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRow;
@@ -231,6 +232,11 @@ public final class OrderRecovery implements RecoveryRules {
     public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
         UnlistedChanges.noteIfUnlisted(tx);
         if (from.isEmpty() && !RecoveryRow.read(tx).getUpgrading()) {
+            List<ByteString> atCheckout = PaymentWaits.takeSome(tx, ORDERS_AT_A_TIME);
+            if (!atCheckout.isEmpty()) {
+                atCheckout.forEach(order -> take(tx, order));
+                return Optional.of(from);
+            }
             // An order whose check has been dropped waits for a timer, and has no call or event that names it.
             StockChecks.awaited(tx).forEach(order -> take(tx, order.key()));
             // An operator may have stopped a job in the lost history, and no provider would know.

@@ -35,6 +35,7 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
 import larkspur.spi.Transaction;
@@ -393,6 +394,7 @@ final class RecoveredOrder {
                 .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())
                 .setFree(state.free)
+                .setCardReplaced(ledger.wasCardReplaced() && PaymentWaits.checkoutOf(order) != null)
                 .build()));
         // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do
         // on a new ending, but a service that has been added may act on it.

@@ -106,7 +106,9 @@ public final class StepPlans {
     }
 
     private Optional<String> toUndo(Effect effect) {
-        return ledger.standing(effect)
+        return ledger.openChallenge()
+                .filter(_ -> effect == Effect.HOLD)
+                .or(() -> ledger.standing(effect))
                 .map(Verdict::getKey)
                 .or(() -> assumed.contains(effect) ? Optional.of("") : Optional.empty())
                 .filter(_ -> !dismissed.contains(effect));

@@ -2,8 +2,13 @@ package larkspur.intake.requests;
 
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.recovery.Withholding;
+import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
@@ -22,6 +27,8 @@ public interface OrderChange {
                     case ADD_SHIPMENT -> new ShipmentRequest(request);
                     case RETURNED_REFUND -> new ReturnedRefundRequest(request);
                     case PASS_WAIT -> new PassRequest(request);
+                    case REPLACE_CARD -> new CardRequest(request);
+                    case WAKE_PAYMENT -> new WakeRequest(request.getWakePayment());
                     default -> null;
                 });
     }
@@ -60,6 +67,15 @@ public interface OrderChange {
     /** See {@link larkspur.spi.RequestHandler#awaitsBackup}. */
     default boolean awaitsBackup() {
         return true;
+    }
+
+    /** Answers for an order that is on the nodes, and that no recovery has yet to decide. */
+    static Reply.Builder onOrder(Transaction tx, OrderName name, Function<StoredOrder, Reply.Builder> answer) {
+        return StoredOrder.find(tx, name)
+                .map(order -> Withholding.holdsUp(tx, order.ref())
+                        ? Storefront.refuse(Refusal.NOT_RECONCILED)
+                        : answer.apply(order))
+                .orElseGet(() -> Storefront.notHere(tx, name));
     }
 
     static OptionalLong given(boolean present, long token) {

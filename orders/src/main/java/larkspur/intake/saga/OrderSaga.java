@@ -28,6 +28,7 @@ import larkspur.events.OrderEvent.RefundAnswered;
 import larkspur.events.OrderEvent.RefusalConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.OrderEvent.ShipmentNoted;
+import larkspur.events.OrderEvent.ShopperNeeded;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockChecked;
@@ -52,6 +53,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Passes;
+import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.Timeouts;
 import larkspur.intake.waits.Waits;
 import larkspur.spi.Message;
@@ -91,6 +93,7 @@ public final class OrderSaga {
     /** An order can't end, or read stuck, without these. */
     private static final Set<Integer> DECISIVE = Events.typesOf(List.of(
             PaymentDeclined.class,
+            ShopperNeeded.class,
             OutOfStock.class,
             Undeliverable.class,
             ShipmentBooked.class,
@@ -112,9 +115,8 @@ public final class OrderSaga {
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(DispatchAnswered.class, Dispatches::answered);
 
-        on(
-                PaymentDeclined.class,
-                (order, decline) -> advance(order, new Fact.Declined(decline.reference(), decline.code())));
+        on(PaymentDeclined.class, PaymentWaits::declined);
+        on(ShopperNeeded.class, PaymentWaits::shopperNeeded);
         on(OutOfStock.class, (order, lacking) -> {
             StockChecks.noteShortLines(order, lacking.shortLines());
             checks.noteOutOfStock(order);
@@ -146,7 +148,7 @@ public final class OrderSaga {
     /** Applies the fact, and asks the steps for whatever the order has come to owe by it. */
     public static void advance(StoredOrder order, Fact fact) {
         int owedBefore = Lifecycle.owed(order.state());
-        boolean wasMoving = order.state().isMoving();
+        boolean wasMoving = order.state().isMoving() || order.state().awaitsShopper();
         Step from = order.state().hasWaits() ? Waits.lastStarted(order.state()) : Step.PAYMENT;
         order.apply(fact);
         int owed = Lifecycle.owed(order.state()) & ~owedBefore;
@@ -202,7 +204,7 @@ public final class OrderSaga {
     private static boolean isDecisive(OrderState order, int type) {
         boolean paid = type == Events.typeOf(PaymentAuthorized.class) || type == Events.typeOf(PaymentWaived.class);
         return DECISIVE.contains(type)
-                || (paid && order.awaitsRelease(Step.STOCK))
+                || (paid && (order.awaitsRelease(Step.STOCK) || order.awaitsShopper()))
                 || (type == Events.typeOf(StockReserved.class) && order.awaitsRelease(Step.SHIPPING));
     }
 

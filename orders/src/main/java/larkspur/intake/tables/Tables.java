@@ -94,6 +94,9 @@ public final class Tables {
     public static final Table<UInt64Value> WAITING_COUNTS =
             new Table<>('b', UInt64Value.getDefaultInstance()).inSection('N');
 
+    /** The orders whose payments wait for their shoppers, by order. */
+    public static final Table<Empty> AWAITED_SHOPPERS = new Table<>('t', Empty.getDefaultInstance()).inSection('s');
+
     // Operators.
 
     /** Newest first. */

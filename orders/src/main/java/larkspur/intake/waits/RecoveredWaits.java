@@ -58,9 +58,7 @@ public final class RecoveredWaits {
                 wait -> wait.getTerms().getBeforeValue() < gate.getNumber() && wait.getState() != Wait.State.PASSED,
                 wait -> wait.setState(Wait.State.PASSED).setAwaitsNote(false));
         boolean held = gate == Step.DONE || Waits.holdsBack(order.state(), gate);
-        WaitList.Builder list = WaitList.newBuilder()
-                .addAllWaits(order.state().waits.getWaitsList())
-                .setTimerMillis(order.state().waits.getTimerMillis())
+        WaitList.Builder list = Waits.lastingPartOf(order.state().waits)
                 .setReleasedBelow(gate.getNumber() + (held ? 0 : 1))
                 .setPaymentToken(
                         held && gate == Step.PAYMENT ? order.state().waits.getPaymentToken() : "");

@@ -54,6 +54,7 @@ public final class Timeouts {
             return;
         }
         StoredOrder.find(tx, ref).ifPresent(order -> {
+            PaymentWaits.onTime(order);
             endDueWaits(order);
             long renewalDue = order.state().waits.getRenewalDueMillis();
             if (keepsItsHold(order.state()) && renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
@@ -105,7 +106,7 @@ public final class Timeouts {
         LongStream timeouts = list.getWaitsList().stream()
                 .filter(wait -> state.isUndecided() && isRunning(wait))
                 .mapToLong(Wait::getDueMillis);
-        long next = LongStream.concat(timeouts, LongStream.of(renewal))
+        long next = LongStream.concat(timeouts, LongStream.of(renewal, PaymentWaits.dueMillis(state)))
                 .filter(due -> due != 0)
                 .min()
                 .orElse(0);

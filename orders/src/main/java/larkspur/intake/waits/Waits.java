@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import larkspur.events.OrderEvent.BookingWanted;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.ReservationWanted;
@@ -54,10 +55,11 @@ public final class Waits {
 
     /** Does what the order's state calls for: opens its waits, lets it go on, or closes them. It changes nothing when it is repeated. */
     public static void proceed(StoredOrder order) {
-        OrderState state = order.state();
-        if (!state.hasWaits()) {
+        if (!order.state().hasWaitList()) {
             return;
         }
+        PaymentWaits.follow(order);
+        OrderState state = order.state();
         if (state.isFinal()) {
             close(order);
         } else if (state.isUndecided() && state.isHeldBack()) {
@@ -101,7 +103,9 @@ public final class Waits {
 
     /** The list as readers see it. */
     public static List<Wait> shown(WaitList list) {
-        return list.getWaitsList().stream()
+        return Stream.concat(
+                        list.getWaitsList().stream(),
+                        Stream.of(list.getPayment().getWait()).filter(Wait::hasTerms))
                 .map(wait -> wait.getState() == Wait.State.PASSED || wait.getState() == Wait.State.CLOSED
                         ? wait
                         : wait.toBuilder().clearEnd().build())
@@ -118,6 +122,13 @@ public final class Waits {
     /** Whether a wait before the step has yet to be passed. */
     public static boolean holdsBack(OrderState order, Step gate) {
         return order.waits.getWaitsList().stream().anyMatch(wait -> holdsBack(wait, gate));
+    }
+
+    /** What stays in the list when the order moves to another step. */
+    static WaitList.Builder lastingPartOf(WaitList list) {
+        WaitList.Builder kept =
+                WaitList.newBuilder().addAllWaits(list.getWaitsList()).setTimerMillis(list.getTimerMillis());
+        return list.hasPayment() ? kept.setPayment(list.getPayment()) : kept;
     }
 
     private static boolean holdsBack(Wait wait, Step gate) {
@@ -137,9 +148,7 @@ public final class Waits {
     private static void release(StoredOrder order, Step gate) {
         WaitList held = order.state().waits;
         order.change(state -> {
-            state.waits = WaitList.newBuilder()
-                    .addAllWaits(held.getWaitsList())
-                    .setTimerMillis(held.getTimerMillis())
+            state.waits = lastingPartOf(held)
                     .setReleasedBelow(gate.getNumber() + 1)
                     .setMayRenew(gate != Step.PAYMENT)
                     .build();

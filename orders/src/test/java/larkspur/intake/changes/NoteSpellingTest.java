@@ -18,12 +18,16 @@ import org.junit.jupiter.api.Test;
 
 /** Adapters keep these keys and memos for good, and a later release must read them. Never change one. */
 class NoteSpellingTest {
-    private static final LineUnits UNITS = LineUnits.newBuilder().setLine(1).setQuantity(2).build();
+    private static final LineUnits UNITS =
+            LineUnits.newBuilder().setLine(1).setQuantity(2).build();
 
     @Test
     void decisions() {
-        assertThat(Decision.CANCELLED.noteKey(0, 7, List.of(), Reason.DUPLICATE).text("o", Operation.VOID)).isEqualTo("o-void-cancelled7-duplicate-try1");
-        assertThat(Decision.DISMISSED.noteKey(2, 9, List.of(Step.PAYMENT, Step.SHIPPING), Reason.NO_REASON).text("o", Operation.UNBOOK))
+        assertThat(Decision.CANCELLED.noteKey(0, 7, List.of(), Reason.DUPLICATE).text("o", Operation.VOID))
+                .isEqualTo("o-void-cancelled7-duplicate-try1");
+        assertThat(Decision.DISMISSED
+                        .noteKey(2, 9, List.of(Step.PAYMENT, Step.SHIPPING), Reason.NO_REASON)
+                        .text("o", Operation.UNBOOK))
                 .isEqualTo("o-unbook-t2-dismissed9-payment-shipping-try1");
     }
 
@@ -39,16 +43,23 @@ class NoteSpellingTest {
                 .setMetadata(ByteString.copyFromUtf8("{}"))
                 .build();
 
-        assertThat(RefundKeys.ofNote(0, refund).text("o", Operation.VOID)).isEqualTo("o-void-refund-ref" + digits + "-900-try1");
+        assertThat(RefundKeys.ofNote(0, refund).text("o", Operation.VOID))
+                .isEqualTo("o-void-refund-ref" + digits + "-900-try1");
         assertThat(RefundKeys.memoOf(refund)).isEqualTo(ByteString.fromHex("5204080110025805"));
     }
 
     @Test
     void aShipmentsKeyIsTheSameWithItsLinesAndItsTime() {
-        Shipment bare = Shipment.newBuilder().setKeyDigest(1).setCarrier("D").setTrackingNumber("J").build();
+        Shipment bare = Shipment.newBuilder()
+                .setKeyDigest(1)
+                .setCarrier("D")
+                .setTrackingNumber("J")
+                .build();
         Shipment whole = bare.toBuilder().addLines(UNITS).setAddedAt(5).build();
 
-        assertThat(ShipmentNotes.namesOf(whole)).isEqualTo(ShipmentNotes.namesOf(bare)).containsExactly("shipment1of1-0901000000000000001201441a014a");
+        assertThat(ShipmentNotes.namesOf(whole))
+                .isEqualTo(ShipmentNotes.namesOf(bare))
+                .containsExactly("shipment1of1-0901000000000000001201441a014a");
         assertThat(ShipmentNotes.memoOf(whole)).isEqualTo(ByteString.fromHex("5204080110025805"));
     }
 

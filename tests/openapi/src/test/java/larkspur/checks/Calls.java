@@ -120,7 +120,8 @@ final class Calls {
                         "parcel",
                         new Shipment().carrier("DHL").trackingNumber("JD01").addLinesItem(unit),
                         null));
-        add("passWait", api -> api.passWait(CUSTOMER, confirmed, "grace", new Pass().note("Checked")));
+        add("passWait", api -> api.passWait(CUSTOMER, confirmed, "grace", null, null, new Pass().note("Checked")));
+        add("wakeWait", api -> api.wakeWait(CUSTOMER, confirmed, "payment"));
         add("eraseCustomer", api -> api.eraseCustomer("nobody"));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel", null));
         calls.add(new Call(

@@ -19,7 +19,7 @@ final class Crowding {
             for (SeenOrder order : exchange.getOrdersList()) {
                 from.merge(order.getId(), exchange.getAnsweredMicros(), Math::min);
                 // An order that leaves a wait comes back into the backlog whatever the limit.
-                if (order.getStatus().equals("pending") && order.getWaitsCount() == 0) {
+                if (order.getStatus().equals("pending") && order.getWaitsCount() == 0 && !order.hasPaymentWait()) {
                     until.merge(order.getId(), exchange.getSentMicros(), Math::max);
                 }
             }

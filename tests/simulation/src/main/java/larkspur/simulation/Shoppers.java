@@ -109,8 +109,8 @@ final class Shoppers {
                 : new UUID(clock.millis() << 16 | 0x7000, Long.MIN_VALUE | key).toString();
     }
 
-    void useCheckouts() {
-        checkouts = new Checkouts(dice);
+    void useCheckouts(Providers providers) {
+        checkouts = new Checkouts(loop, dice, clients, providers, () -> placing);
         secondThoughts.extendChanges(checkouts::extend);
     }
 
@@ -195,6 +195,9 @@ final class Shoppers {
             if (answered.getOrdersCount() > 0) {
                 look(answered.getOrders(0), dice.between(1, MOST_LOOKS));
                 secondThoughts.about(answered.getOrders(0));
+                if (checkouts != null) {
+                    checkouts.about(answered);
+                }
                 reviewers.ifPresent(each -> each.about(answered.getOrders(0)));
             } else if (answered.getHttpStatus() != 422 && resends < MOST_RESENDS && dice.chance(0.9)) {
                 loop.schedule(dice.millis(1, 3000), () -> place(order, resends + 1));

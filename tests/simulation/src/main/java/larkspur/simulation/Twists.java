@@ -62,7 +62,7 @@ final class Twists {
             world.shoppers.dateHalfOfTheKeys(world.story::now);
         }
         if (Extra.CHECKOUTS.isIn(seed)) {
-            world.shoppers.useCheckouts();
+            world.shoppers.useCheckouts(world.providers);
         }
 
         if (Extra.WAITS.isIn(seed) && !Extra.UPGRADE.isIn(seed)) {

@@ -142,7 +142,15 @@ public final class OrderJson {
                 }
                 case "waits" -> {
                     while (in.nextToken() == JsonToken.START_OBJECT) {
-                        readWait(in, contents.addWaitsBuilder(), order.addWaitsBuilder());
+                        Contents.Wait.Builder terms = Contents.Wait.newBuilder();
+                        SeenWait.Builder wait = SeenWait.newBuilder();
+                        readWait(in, terms, wait);
+                        if (wait.getName().equals("payment")) {
+                            order.setPaymentWait(wait);
+                        } else {
+                            contents.addWaits(terms);
+                            order.addWaits(wait);
+                        }
                     }
                 }
                 case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
@@ -200,6 +208,8 @@ public final class OrderJson {
                 case "until" -> wait.setUntilMicros(micros(in, text(in)));
                 case "ended_at" -> wait.setEndedMicros(micros(in, text(in)));
                 case "by" -> wait.setBy(text(in));
+                case "needs" -> wait.setNeeds(text(in));
+                case "tries_left" -> wait.setTriesLeft(in.getIntValue());
                 default -> in.skipChildren();
             }
         }

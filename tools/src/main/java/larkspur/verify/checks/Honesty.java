@@ -108,10 +108,15 @@ final class Honesty {
             boolean claimed = sighting.isFinal() ? sighting.is("confirmed") : sighting.isPast(step);
             claimed &= step != Step.PAYMENT || !order.isFree();
             claimed |= step == Step.PAYMENT && seen.getHold().equals("held");
-            if (claimed && !hasExecuted(byThen, step.operation)) {
+            if (claimed
+                    && !(step == Step.PAYMENT
+                            ? hasResult(byThen, "authorized")
+                            : hasExecuted(byThen, step.operation))) {
                 return "its " + step.effect;
             }
-            if (seen.getReason().equals(step.reason) && !hasResult(byThen, step.refusal)) {
+            if (seen.getReason().equals(step.reason)
+                    && !hasResult(byThen, step.refusal)
+                    && !(step == Step.PAYMENT && byThen.stream().anyMatch(order::isUnmetChallenge))) {
                 return "the result " + step.refusal;
             }
         }
@@ -169,6 +174,7 @@ final class Honesty {
         }
         return calls.stream()
                 .filter(call -> call.getResult().equals("declined")
+                        || call.getResult().equals("action_required")
                         || (!declined && call.getResult().equals("authorized")))
                 .filter(call -> !charged
                         || calls.stream()

@@ -54,6 +54,7 @@ public final class Judge {
             Refunds.check(order, own, findings);
             Shipments.check(order, terms, findings);
             new Lines(order, findings).check();
+            Checkouts.check(order, own, findings);
             RightThings.check(customer, order, own, findings);
             stock.check(order, own, findings);
         }

@@ -35,6 +35,7 @@ public enum Promise {
     P31("An erasure takes its customer's data and no other", "erased orders"),
     P32("An order leaves a wait only by a pass or a timeout", "waits"),
     P33("A customer's orders stay within their claims' limits", "claims"),
+    P34("A payment waits for its shopper only as the order asked", "checkouts"),
     CONTRACT("Answers keep the API's rules", "sightings");
 
     public final String title;

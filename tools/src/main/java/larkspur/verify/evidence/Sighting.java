@@ -59,7 +59,9 @@ public record Sighting(SeenOrder order, Exchange via) {
     }
 
     public boolean hasOpenWait() {
-        return order.getWaitsList().stream().anyMatch(wait -> wait.getState().equals("open"));
+        return order.getPaymentWait().getState().equals("open")
+                || order.getWaitsList().stream()
+                        .anyMatch(wait -> wait.getState().equals("open"));
     }
 
     public boolean blamesExpiredHold() {

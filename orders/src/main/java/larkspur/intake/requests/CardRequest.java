@@ -1,0 +1,70 @@
+package larkspur.intake.requests;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import larkspur.intake.changes.Wishes;
+import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.storefront.Storefront;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.PaymentWait;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.waits.PaymentWaits;
+import larkspur.spi.Transaction;
+
+/**
+ * Gives another card for one that was declined. No note can hold a token, so a restore would lose the card until the provider has heard of
+ * it. The request is therefore answered only once its authorization has an outcome.
+ */
+record CardRequest(Request request) implements OrderChange {
+    @Override
+    public OrderName order() {
+        return request.getReplaceCard();
+    }
+
+    @Override
+    public Optional<String> key() {
+        return Optional.of(Long.toString(request.getActionKey()));
+    }
+
+    @Override
+    public OptionalLong token() {
+        return OrderChange.given(request.hasActionToken(), request.getActionToken());
+    }
+
+    @Override
+    public Reply.Builder answer(Transaction tx) {
+        return OrderChange.onOrder(tx, order(), this::answer);
+    }
+
+    private Reply.Builder answer(StoredOrder order) {
+        Optional<PaymentWait.Card> earlier = PaymentWaits.cardOf(order.state(), request.getActionKey());
+        if (earlier.isPresent()
+                && !order.state().isFinal()
+                && earlier.get().getTokenHash() != request.getPaymentToken().hashCode()) {
+            return Storefront.refuse(Refusal.KEY_REUSED);
+        }
+        if (earlier.isPresent() || request.getWished()) {
+            return (PaymentWaits.isTryingCard(order.state())
+                            ? Wishes.awaitNote(order)
+                            : Reply.newBuilder().setOrder(order.show()))
+                    .setRepeated(!request.getWished());
+        }
+        if (!PaymentWaits.needsCard(order)) {
+            return Storefront.refuse(Refusal.NO_CARD_NEEDED);
+        }
+        return RefusalFence.challenge(order.tx(), request).orElseGet(() -> {
+            PaymentWaits.replaceCard(order, request.getActionKey(), request.getPaymentToken());
+            return Wishes.awaitNote(order);
+        });
+    }
+
+    /** Only the order's row has the keys of its cards. */
+    @Override
+    public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
+        return archived.getWaitsCount() > 0 ? Optional.empty() : Optional.of(Storefront.refuse(Refusal.NO_CARD_NEEDED));
+    }
+}

@@ -1,0 +1,213 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.Checkouts.givingCard;
+import static larkspur.simulation.Checkouts.waking;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Payments that need their shoppers. */
+class CheckoutTest {
+    private static final int TIMEOUT_SECONDS = 100;
+
+    @Test
+    void aFalseWakeConfirmsNothingAndATrueOneLetsTheOrderGoOn() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge", 1);
+            shop.decide(waking(order));
+            shop.idle(20);
+            SeenOrder waiting = shop.read(order);
+            assertThat(summary(waiting)).isEqualTo("pending  unknown open action");
+            assertThat(shop.get("/v1/cluster").at("/backlog/moving").asInt()).isZero();
+
+            shop.world.providers.answerChallenge(waiting.getPaymentReference(), true);
+            shop.decide(waking(order));
+            shop.idle(1);
+
+            assertThat(summary(shop.read(order))).isEqualTo("confirmed  held passed action");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, TIMEOUT_SECONDS - 5})
+    void aChallengeThatIsPassedWithNoWakeIsFoundByTheEnd(int seconds) {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge", 1);
+            shop.idle(seconds);
+            shop.world.providers.answerChallenge(order.getPaymentReference(), true);
+            shop.idle(35);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
+    void anAbandonedChallengeIsVoidedButOnlyOnceTheProviderHasHadTheLastWord() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge", 3);
+            shop.takeDown(Provider.PAYMENT);
+            shop.idle(TIMEOUT_SECONDS + 10);
+            assertThat(shop.read(order).getStatus()).isEqualTo("pending");
+
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(summary(shop.read(order))).isEqualTo("rejected payment_declined none closed action");
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+        });
+    }
+
+    @Test
+    void aShopperReplacesAFailedChallengeAndADeclinedCard() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_fail", 3);
+            assertThat(shop.decide(givingCard(order, "early", "tok_0")).getProblem())
+                    .isEqualTo("no_card_needed");
+            shop.decide(waking(order));
+            shop.idle(1);
+            assertThat(summary(shop.read(order))).isEqualTo("pending  unknown open payment_token");
+
+            assertThat(shop.decide(givingCard(order, "a", "tok_decline"))
+                            .getOrders(0)
+                            .getPaymentWait()
+                            .getTriesLeft())
+                    .isOne();
+            assertThat(shop.decide(givingCard(order, "a", "tok_decline")).getReplayed())
+                    .isTrue();
+            assertThat(shop.decide(givingCard(order, "a", "tok_1")).getProblem())
+                    .isEqualTo("key_reused");
+            assertThat(shop.decide(givingCard(order, "b", "tok_2")).getOrders(0).getHold())
+                    .isEqualTo("held");
+            shop.idle(1);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(shop.read(order).getReplays()).isZero();
+            assertThat(tokensTried(shop)).containsExactly("tok_challenge_fail", "tok_decline", "tok_2");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastTryOrTheTimeoutRejectsWithTheLastDecline(boolean triesAgain) {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline_expired_card", 2);
+            if (triesAgain) {
+                shop.decide(givingCard(order, "a", "tok_decline_insufficient_funds"));
+            }
+            shop.idle(triesAgain ? 1 : TIMEOUT_SECONDS + 6);
+
+            SeenOrder end = shop.read(order);
+            assertThat(summary(end)).startsWith("rejected payment_declined none");
+            assertThat(end.getDeclineCode()).isEqualTo(triesAgain ? "insufficient_funds" : "expired_card");
+            assertThat(shop.decide(givingCard(order, "late", "tok_1")).getProblem())
+                    .isEqualTo("no_card_needed");
+        });
+    }
+
+    @Test
+    void aCancellationVoidsAChallengeThatIsPassedAtThatMoment() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse','operation':'resume'}]");
+            shop.decide(waking(order));
+            shop.intervene("cancel", order);
+            shop.heal();
+            shop.idle(10);
+
+            assertThat(summary(shop.read(order))).isEqualTo("cancelled  none closed action");
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreRejectsAndVoidsAnOpenChallenge(boolean inTheCopy) {
+        Shop.run(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = checkOut(shop, "tok_challenge", 2);
+            copy = inTheCopy ? shop.world.backups.take() : copy;
+            shop.world.providers.answerChallenge(order.getPaymentReference(), true);
+
+            shop.restore(copy);
+            shop.idle(2);
+
+            assertThat(summary(shop.read(order))).startsWith("rejected payment_declined none");
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+        });
+    }
+
+    @Test
+    void aRestoreDoesNotReopenAWaitForACardThatHadTimedOut() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(TIMEOUT_SECONDS + 6);
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+        });
+    }
+
+    @Test
+    void aCardThatWasReplacedAfterTheCopyIsNotUsedToRenewTheHold() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':20}");
+            shop.fail("refuse authorize", "refuse book");
+            SeenOrder order = checkOut(shop, "tok_challenge_fail", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse book");
+            shop.idle(3);
+            shop.decide(waking(order));
+            shop.idle(1);
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+            shop.idle(30);
+
+            shop.restore(copy);
+            shop.intervene("replay", order);
+            shop.idle(10);
+
+            assertThat(tokensTried(shop)).containsExactly("tok_challenge_fail", "tok_new");
+            shop.intervene("cancel", order);
+        });
+    }
+
+    private static List<String> tokensTried(Shop shop) {
+        return shop.world.providers.calls().stream()
+                .filter(call -> call.getOperation().equals("authorize") && call.getStatus() == 200)
+                .map(Call::getPaymentToken)
+                .toList();
+    }
+
+    private static SeenOrder checkOut(Shop shop, String token, int tries) {
+        Exchange.Builder order =
+                shop.world.shoppers.newOrder(shop.world.shoppers.customers().getFirst());
+        order.getPlaceBuilder()
+                .setPaymentToken(token)
+                .getCheckoutBuilder()
+                .setTries(tries)
+                .setTimeoutMillis(1000L * TIMEOUT_SECONDS);
+        SeenOrder placed = shop.ask(order).getOrders(0);
+        shop.idle(1);
+        return shop.read(placed);
+    }
+
+    private static String summary(SeenOrder order) {
+        return String.join(
+                " ",
+                order.getStatus(),
+                order.getReason(),
+                order.getHold(),
+                order.getPaymentWait().getState(),
+                order.getPaymentWait().getNeeds());
+    }
+}
