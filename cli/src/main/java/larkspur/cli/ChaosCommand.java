@@ -72,6 +72,9 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "R", description = "Orders a second. Default here: ${DEFAULT-VALUE}.")
     private long rate = DemoCommand.ORDERS_A_SECOND;
 
+    @Option(names = "--workload", paramLabel = "NAME|FILE", description = "As for `load`. Default: ${DEFAULT-VALUE}.")
+    private String workload = "flash";
+
     @Option(names = "--port", paramLabel = "PORT", description = "The first of 200 ports. Default: any that are free.")
     private @Nullable Integer port;
 
@@ -182,7 +185,8 @@ final class ChaosCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         // How long the faults take depends on the machine, so the load is ended by hand.
         Path log = dir.resolve("logs/load.log");
-        Process load = Launcher.larkspur("load", "--dir=" + dir, "--rate=" + rate, "--duration=24h")
+        Process load = Launcher.larkspur(
+                        "load", "--dir=" + dir, "--workload=" + workload, "--rate=" + rate, "--duration=24h")
                 .redirectOutput(log.toFile())
                 .start();
         Fleet fleet = injector.fleet();

@@ -14,7 +14,7 @@ public sealed interface Placement {
     /**
      * The shop is full or the customer has reached a limit, and no order exists under the key.
      *
-     * @param code {@code backlog_full}, {@code storage_full} or {@code limit_reached}
+     * @param code {@code backlog_full}, {@code storage_full}, {@code waiting_full} or {@code limit_reached}
      */
     record Refused(String code, Duration retryAfter) implements Placement {}
 

@@ -159,6 +159,8 @@ final class Problem extends RuntimeException {
                                 "This Idempotency-Key has expired, and one of the customer's archived orders was, or may have been, placed under it. Look for that order in the customer's list before you use a new key.")
                         .in(IdempotencyKey.NAME);
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
+            case WAITING_FULL ->
+                refused("waiting_full", "Too many orders are in their waits. Orders without waits are still accepted.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case STALE_TOKEN ->
                 new Problem(

@@ -49,6 +49,7 @@ public enum ClusterOption {
     FEED("--feed", false, settings -> settings.feed().brokers()),
     FEED_TOPIC("--feed-topic", false, settings -> settings.feed().topic()),
     FEED_PROPERTIES("--feed-properties", true, settings -> settings.feed().properties()),
+    WAITING_LIMIT("--waiting-limit", false),
     FEED_SECRET("--feed-secret", true),
     OTLP_ENDPOINT("--otlp-endpoint", false),
     OTLP_HEADERS("--otlp-headers", true),

@@ -34,6 +34,7 @@ import larkspur.directory.FounderAgreement;
 import larkspur.directory.v1.Setting;
 import larkspur.directory.v1.Settings;
 import larkspur.feed.FeedSettings;
+import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -385,6 +386,11 @@ public final class LiveSettings {
                 && FounderAgreement.isReached(directory.clusterMap())
                 && !directory.lacksSettings()
                 && !directory.isDisputedByMostFounders(credential.flag);
+    }
+
+    long waitingLimit() {
+        String text = text(ClusterOption.WAITING_LIMIT);
+        return text.isEmpty() ? Backlogs.DEFAULT_WAITING_LIMIT : Long.parseLong(text);
     }
 
     private StaffSettings staff() {

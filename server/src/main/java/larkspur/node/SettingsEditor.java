@@ -78,6 +78,7 @@ record SettingsEditor(
                     named(option.flag),
                     switch (option) {
                         case BACKLOG_LIMIT -> new SettingsAccess.Count(Long.parseLong(text));
+                        case WAITING_LIMIT -> new SettingsAccess.Count(live.waitingLimit());
                         case REQUIRE_FENCING_TOKEN, BACKUP_WAIT, ARCHIVE_KEEPS_COPIES ->
                             new SettingsAccess.Flag(Boolean.parseBoolean(text));
                         case RETRY_BUDGET,

@@ -152,6 +152,8 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
         stored.put(ClusterOption.OTLP_ENDPOINT, collector.endpoint());
         stored.put(ClusterOption.OTLP_HEADERS, collector.headers());
         requireVersion(stored, ClusterOption.OTLP_ENDPOINT, Feature.TRACES, clusterVersion);
+        stored.put(ClusterOption.WAITING_LIMIT, text.apply(ClusterOption.WAITING_LIMIT));
+        requireVersion(stored, ClusterOption.WAITING_LIMIT, Feature.WAITS, clusterVersion);
         stored.put(ClusterOption.FEED_SECRET, next.feed().secrets());
         stored.put(ClusterOption.STAFF_ISSUER, staff.issuer());
         stored.put(ClusterOption.STAFF_AUDIENCE, staff.audience());

@@ -53,7 +53,11 @@ public final class Backlogs {
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
 
+    /** A waiting order takes about a kilobyte on each of its three nodes. */
+    public static final long DEFAULT_WAITING_LIMIT = 20_000_000;
+
     public final LimitAudit audit;
+    private long waitingLimit = DEFAULT_WAITING_LIMIT;
 
     public Backlogs(long clusterLimit) {
         this.audit = new LimitAudit(clusterLimit);
@@ -135,6 +139,15 @@ public final class Backlogs {
                 Math.ceilDiv(Math.min(share(tx), allowance(tx)), 2) - Math.max(moving(totals), totals.getFinishing());
         // A shard that has lent all of its allowance still takes them one at a time.
         return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - busy, FEWEST_TIMEOUTS, MOST_TIMEOUTS));
+    }
+
+    public void setWaitingLimit(long clusterLimit) {
+        waitingLimit = clusterLimit;
+    }
+
+    /** The limit only guards the disks, so each shard keeps to its even share, and none borrows. */
+    public boolean areWaitsFull(Transaction tx) {
+        return waiting(tx) >= Math.max(Math.min(1, waitingLimit), tx.range().partOf(waitingLimit));
     }
 
     public static long waiting(Transaction tx) {

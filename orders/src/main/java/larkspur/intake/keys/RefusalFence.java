@@ -39,6 +39,7 @@ public final class RefusalFence {
     private static final Set<Refusal> PASSING = EnumSet.of(
             Refusal.BACKLOG_FULL,
             Refusal.STORAGE_FULL,
+            Refusal.WAITING_FULL,
             Refusal.LIMIT_REACHED,
             Refusal.NO_CARD_NEEDED,
             Refusal.NO_SUCH_LINE,

@@ -92,6 +92,10 @@ public final class Storefront {
         if (storageFull || backlogs.isFull(tx)) {
             return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
+        List<WaitTerms> waits = PackedBasket.waits(request.getBasket());
+        if (!waits.isEmpty() && backlogs.areWaitsFull(tx)) {
+            return refuse(Refusal.WAITING_FULL);
+        }
         if (backlogs.audit.isDue(tx)) {
             LimitAudit.awaitVerdict(tx);
             return refuse(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
@@ -116,7 +120,6 @@ public final class Storefront {
             Claims.take(tx, ref, claims);
         }
         StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
-        List<WaitTerms> waits = PackedBasket.waits(request.getBasket());
         if (!waits.isEmpty()) {
             Waits.begin(order, waits, order.state().free ? "" : request.getPaymentToken());
         }

@@ -47,7 +47,11 @@ final class Calls {
             .addAdjustmentsItem(
                     new Adjustment().kind(Adjustment.KindEnum.DISCOUNT).amount(-3_000_000_000L))
             .putMetadataItem("cart", "7")
-            .addWaitsItem(new WaitTerms().name("grace").before(WaitBefore.SHIPPING).timeout("1s").then(WaitThen.PASS))
+            .addWaitsItem(new WaitTerms()
+                    .name("grace")
+                    .before(WaitBefore.SHIPPING)
+                    .timeout("1s")
+                    .then(WaitThen.PASS))
             .currency("USD")
             .paymentToken("tok_123")
             .shipTo(new Address()

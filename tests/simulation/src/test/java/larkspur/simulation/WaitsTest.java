@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Orders that wait. Each script is also judged on every promise, among them that no call follows an open wait. */
 class WaitsTest {
@@ -278,6 +279,23 @@ class WaitsTest {
             shop.await("/v1/cluster", status -> status.at("/backlog/accepted").asLong() == 199);
             shop.idle(120);
             assertThat(shop.read(placings)).allMatch(order -> order.getCharge().equals("charged"));
+        });
+    }
+
+    @Test
+    void theLimitOfWaitingOrdersRefusesOnlyOrdersWithWaits() {
+        run(shop -> {
+            shop.world.<JsonNode>insist(
+                    "a change",
+                    then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"waiting_limit\": 1}", then));
+            shop.idle(1);
+            SeenOrder first = place(shop, "stock", LONG, "cancel");
+            Exchange.Builder second = waiting(shop, "customer-2", "stock", Duration.ofSeconds(1), "pass");
+
+            assertThat(shop.askOnce(second).getProblem()).isEqualTo("waiting_full");
+            assertThat(shop.place(1).getFirst().getHttpStatus()).isEqualTo(202);
+            pass(shop, first);
+            assertThat(shop.ask(second).getHttpStatus()).isEqualTo(202);
         });
     }
 

@@ -19,6 +19,7 @@ public enum Outcome {
         }
         if (status == 503
                 && (placing.getProblem().equals("backlog_full")
+                        || placing.getProblem().equals("waiting_full")
                         || placing.getProblem().equals("storage_full"))) {
             return REFUSED;
         }
