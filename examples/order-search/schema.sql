@@ -29,6 +29,15 @@ CREATE TABLE IF NOT EXISTS events (
 );
 CREATE INDEX IF NOT EXISTS events_by_order ON events (order_id);
 
+-- The orders that wait for somebody.
+CREATE TABLE IF NOT EXISTS open_waits (
+    order_id text NOT NULL,
+    name text NOT NULL,
+    until timestamptz,
+    PRIMARY KEY (order_id, name)
+);
+CREATE INDEX IF NOT EXISTS open_waits_by_name ON open_waits (name, until);
+
 -- Applies a whole batch in its order, in one round trip and one transaction.
 CREATE OR REPLACE FUNCTION apply_events(batch jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -46,6 +55,14 @@ BEGIN
         VALUES (event ->> 'id', data ->> 'order', happened, moment, data ->> 'by', data ->> 'refund', (data ->> 'amount')::bigint)
         ON CONFLICT DO NOTHING;
         CONTINUE WHEN NOT FOUND;
+
+        IF happened = 'wait.opened' THEN
+            INSERT INTO open_waits VALUES (data ->> 'order', data ->> 'wait', (data ->> 'until')::timestamptz) ON CONFLICT DO NOTHING;
+        ELSIF happened = 'wait.passed' THEN
+            DELETE FROM open_waits WHERE order_id = data ->> 'order' AND name = data ->> 'wait';
+        ELSIF happened IN ('order.confirmed', 'order.rejected', 'order.cancelled') THEN
+            DELETE FROM open_waits WHERE order_id = data ->> 'order';
+        END IF;
 
         INSERT INTO orders (id, customer, reference, placed_at, changed_at, total, currency, sellers)
         VALUES (

@@ -185,6 +185,36 @@ test("a stuck order's timeline says who replayed it in bulk and who cancelled it
   }
 });
 
+test("an analyst finds an order that waits for her, and can pass only her own wait, whose author the shopper does not see", async () => {
+  // biome-ignore lint/suspicious/noThenProperty: the API names this field
+  const terms = (name, before, timeout) => ({ name, before, timeout, then: "pass" });
+  const waits = [terms("grace", "payment", "1s"), terms("fraud", "stock", "1h"), terms("seller", "shipping", "1h")];
+  const placed = await cluster.place("cy", { waits });
+  await reaches(placed, (order) => order.waits[1].state === "open");
+  const listed = (names) => until(() => !search || search.query("SELECT name FROM open_waits") === names);
+  await listed("fraud");
+
+  const page = await consoleOf("fay", "read pass:fraud", `orders/cy/${placed.id}`);
+  await sees(page, "The wait grace ran out of time");
+  assert.equal(await button(page, "Pass seller…").count(), 0);
+  await button(page, "Pass fraud…").click();
+  await page.getByLabel("A note").fill("Address checked");
+  await button(page, "Pass wait").click();
+  await sees(page, "Passed by fay");
+  await sees(page, "Address checked");
+  await inspect(page, "staff-waits");
+  await listed("seller");
+
+  const { actions } = await cluster.ask(pathOf(placed));
+  assert.deepEqual(
+    actions.map(({ verb, subject, by }) => [verb, subject, by]),
+    [["pass", "fraud", "staff:fay"]],
+  );
+  assert.doesNotMatch(JSON.stringify(await send("GET", pathOf(placed), cluster.token("cy"))), /fay/);
+  await send("POST", `${pathOf(placed)}/cancel`, cluster.file.storefront_key);
+  await listed("");
+});
+
 test("a provider's slow minute still shows after a reload, beside each node and shard", async () => {
   await cluster.setFaults("warehouse", [{ fault: "slow", operation: "book", delay_ms: 1500 }]);
   await reaches(await cluster.place("eve"), (order) => order.charge === "charged");

@@ -1,4 +1,4 @@
-// The question that comes before every replay, cancellation, dismissal, refund and erasure.
+// The question that comes before every replay, cancellation, dismissal, pass, refund and erasure.
 import "../deliberate.js";
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
@@ -32,6 +32,11 @@ export const VERBS = {
     effect:
       "Each refused capture or undo is given up, so settle it with the provider first. An order whose capture is dismissed stays unpaid. This can't be undone.",
     refusal: "all of an order's dead letters must be refusals, and must match",
+  },
+  pass: {
+    word: "Pass",
+    tone: "busy",
+    effect: "The order goes on, and is charged unless something else stops it. This can't be undone.",
   },
   refund: {
     word: "Refund",

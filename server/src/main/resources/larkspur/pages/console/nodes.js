@@ -52,7 +52,8 @@ function nodeTable(nodes, report) {
   return table(nodes, (node) => node.id, {
     Node: (node) => html`<strong>Node ${node.id}</strong><div class="quiet small">${node.url}</div>`,
     State: (node) => state(node, health.get(node.id)),
-    Zone: (node) => node.zone ?? "–",
+    Zone: (node) =>
+      html`${node.zone ?? "–"}${node.machine ? html`<div class="quiet small">on ${node.machine}</div>` : ""}`,
     Replicas: (node) => (node.holds === node.target ? node.holds : `${node.holds} → ${node.target}`),
     Leads: (node) => (node.up ? node.replicas.filter((replica) => replica.leader === node.id).length : "–"),
     "Accept p99": (node) => millis(node.latency.accept.p99_ms),

@@ -11,6 +11,7 @@ import { refundKey } from "./refund-key.js";
 import { outcomeOf } from "./refund-outcome.js";
 import { acted, api, changed, may } from "./session.js";
 import { fullTimeline } from "./timeline.js";
+import { waits } from "./waits.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
 
@@ -216,6 +217,7 @@ function detail(order) {
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}
+    ${waits(order)}
     ${section("Timeline", fullTimeline(order))}
     ${section("What the shopper sees", html`${steps(order)}${message(order, found.readAt)}`)}
     ${section("Contents", receipt(order), html`<a href=${url`#/orders/${order.customer}`}>This customer's orders</a>`)}

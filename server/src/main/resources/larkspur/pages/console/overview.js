@@ -83,7 +83,7 @@ export const overview = {
         ${figure("Accepted", perSecond(latest.accepted), ifWhole(`${number(totals.accepted)} in all`))}
         ${figure("Settled", perSecond(latest.settled), ifWhole(`${number(totals.settled)} in all`))}
         ${figure("Accept p99", millis(latest.acceptP99), latest.acceptP50 == null ? "None accepted just now" : `Half within ${millis(latest.acceptP50)}`)}
-        ${figure("Backlog", number(whole ? totals.moving + totals.stuck : null), ifWhole(`${number(totals.stuck)} stuck · limit\u00a0${number(totals.limit)}`))}
+        ${figure("Backlog", number(whole ? totals.moving + totals.stuck : null), ifWhole(`${number(totals.stuck)} stuck · ${totals.waiting ? `${number(totals.waiting)} more in a wait · ` : ""}limit\u00a0${number(totals.limit)}`))}
       </dl>
       <div class="charts">
         ${section("Orders", orders.showing(points), "a second")}

@@ -5,7 +5,13 @@ import { timeline } from "../order-card.js";
 import { author } from "./parts.js";
 
 /** @type {Record<string, string>} */
-const ASKED = { replay: "Replay asked for", cancel: "Cancellation asked for", dismiss: "Dismissal asked for" };
+const ASKED = {
+  replay: "Replay asked for",
+  cancel: "Cancellation asked for",
+  dismiss: "Dismissal asked for",
+  ship: "Shipment added",
+  pass: "Pass asked for:",
+};
 
 /** @type {Record<string, string>} */
 const REFUND_STATES = { pending: "not paid yet", refunded: "paid", failed: "failed" };
@@ -15,7 +21,7 @@ function describeAction(order, { verb, subject }) {
   if (verb === "refund" && refund) {
     return `Refund of ${money(refund.amount, order.currency)} asked for (${REFUND_STATES[refund.status] ?? refund.status})`;
   }
-  return ASKED[verb] ?? html`${verb === "ship" ? "Shipment added" : label(verb)} <bdi>${subject}</bdi>`;
+  return html`${ASKED[verb] ?? label(verb)} <bdi>${subject ?? ""}</bdi>`;
 }
 
 export function fullTimeline(order) {
@@ -34,7 +40,10 @@ export function fullTimeline(order) {
       at: refund.settled_at,
       words: `Refund of ${money(refund.amount, order.currency)} ${REFUND_STATES[refund.status] ?? refund.status}`,
     }));
+  const timedOut = (order.waits ?? [])
+    .filter((wait) => wait.by === "timeout")
+    .map((wait) => ({ at: wait.ended_at, words: `The wait ${wait.name} ran out of time` }));
   // A request comes before its outcome of the same millisecond.
-  const history = [...asked, ...outcomes, ...settled].sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
+  const history = [...asked, ...timedOut, ...outcomes, ...settled].sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
   return timeline({ ...order, history }, (entry) => entry.words);
 }

@@ -1,0 +1,55 @@
+// An order's waits, and passing one.
+import { label, moment } from "../format.js";
+import { url } from "../http.js";
+import { html } from "../lit-html.js";
+import { receipt } from "../order-card.js";
+import { awaits } from "../wording.js";
+import { confirm } from "./confirm.js";
+import { author, section, table } from "./parts.js";
+import { api, may } from "./session.js";
+
+function standing(wait) {
+  const ending = wait.then === "pass" ? "passes by itself" : "cancels the order";
+  switch (wait.state) {
+    case "ahead":
+      return `Not reached yet. After ${wait.timeout} it ${ending}`;
+    case "open":
+      return `Open. It ${ending} at ${moment(wait.until)}`;
+    case "passed":
+      return wait.by === "timeout" ? "Passed when its time ran out" : html`Passed by ${author(wait.by)}`;
+    default:
+      return label(wait.state);
+  }
+}
+
+function proposePass(order, { name }) {
+  let note = "";
+  const onInput = (event) => {
+    note = event.target.value.trim();
+  };
+  const path = url`/v1/customers/${order.customer}/orders/${order.id}/waits/${name}/pass`;
+  return confirm("pass", `Pass the wait ${name}?`, () => ({
+    content: html`${receipt(order)}<label class="field"><span>A note, which the shopper can read</span>
+      <input maxlength="255" autocomplete="off" @input=${onInput}></label>`,
+    button: "Pass wait",
+    subject: order.id,
+    act: async () => {
+      await api(path, { method: "POST", body: note ? { note } : {} });
+    },
+  }));
+}
+
+export function waits(order) {
+  if (!order.waits) {
+    return "";
+  }
+  const mayPass = (wait) =>
+    ["ahead", "open"].includes(wait.state) && !awaits(order, "cancellation") && may(`pass:${wait.name}`);
+  const rows = table(order.waits, (wait) => wait.name, {
+    Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
+    State: (wait) =>
+      html`${standing(wait)}${wait.note ? html`<div class="quiet small"><bdi>${wait.note}</bdi></div>` : ""}
+      ${mayPass(wait) ? html`<div><button @click=${() => proposePass(order, wait)}>Pass ${wait.name}…</button></div>` : ""}`,
+  });
+  return section("Waits", rows);
+}
