@@ -246,7 +246,9 @@ final class OrderJson {
             }
             times.write(json.raw(WAIT_STATE.of(wait.getState())).raw(UNTIL), wait.getUntil());
             times.write(json.raw(ENDED_AT), wait.getEnd().getAt());
-            json.raw(BY).stringOrNull(wait.getEnd().getBy());
+            String by = wait.getEnd().getBy();
+            // A shopper learns no name, which follows the colon.
+            json.raw(BY).stringOrNull(showsPrivate ? by : by.split(":", 2)[0]);
             json.raw(NOTE).stringOrNull(wait.getEnd().getNote()).raw('}');
         }
         json.raw(']');

@@ -31,7 +31,12 @@ public final class Pages implements HttpHandler {
                     "console/order-search.js")
             .assets("larkspur/pages", "console/health.js", "console/refunds.js", "console/refund-outcome.js")
             .assets("larkspur/pages", "console/refund-key.js", "console/name-uuid.js")
-            .assets("larkspur/pages", "console/latency.js", "console/actions.js", "console/timeline.js", "console/waits.js")
+            .assets(
+                    "larkspur/pages",
+                    "console/latency.js",
+                    "console/actions.js",
+                    "console/timeline.js",
+                    "console/waits.js")
             .assets("META-INF/resources/webjars/uplot/1.6.30/dist", "uPlot.esm.js", "uPlot.min.css");
 
     public Pages(HttpHandler api) {

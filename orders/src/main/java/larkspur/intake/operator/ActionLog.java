@@ -52,7 +52,8 @@ public final class ActionLog {
             Transaction tx, Request request, Verb verb, OrderName order, Reply.Builder reply) {
         // One that is accepted always begins by waiting for its note.
         boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
-        if (isNew && !request.getBy().isEmpty()) {
+        // A pass has recorded its own author, with its wait's name.
+        if (isNew && verb != Verb.PASS && !request.getBy().isEmpty()) {
             StoredOrder changed = StoredOrder.find(tx, order).orElseThrow();
             String subject = verb == Verb.REFUND
                     ? changed.state().refunds.getLast().getId()
