@@ -64,3 +64,68 @@ A sealed file is a sorted file with larger blocks and a smaller filter, and is o
 - A file of orders has a filter of customers only. A list opens older runs only while its page is not full.
 - A file of keys has a filter of whole keys only. A key that is a UUIDv7 skips every file whose keys are all dated earlier.
 - A file of orders also lists its customers by minute, so that a search by time reads only their blocks.
+
+## What was measured
+
+The machine was shared and busy, and each figure is one run unless a range is given. Trust the bytes more than the times.
+
+### Bytes written
+
+`bench/aged/Grow.java` gives the real engine a shard's checkpoints, with a purge twice a day and no archive. This shard was an eighth of the full size, as were its cuts.
+
+| Bytes written for each stored order, after | 0.5.0 | Sealed |
+|---|---|---|
+| One day | 931 | 835 |
+| Two days | 1,090 | 838 |
+| Four days | 1,407 | 844 |
+| Seven days | 1,882 | 866 |
+| Stored for each, after seven days | 159 | 168 |
+
+The average order is 3.5 days old by then. One that stays for seven is written 771 + 14 × 159, or about 3,000 bytes, on 0.5.0. Sealed, it is not written again after its first day.
+I had counted 700, and had left out that an hourly run is larger than a final one. It holds few orders of any one customer, so their addresses don't compress, and it takes 211 bytes an order.
+
+### Real nodes
+
+Three nodes shared three cores with the load and the simulators. They had one shard of 12 million orders, which is a sixth of a week's, from `bench/aged/run make`.
+
+| | 0.5.0 | Sealed |
+|---|---|---|
+| A purge | 110 s, and 2,026 MiB written on each node | 8 s, and 229 to 262 MiB with the log's new segments |
+| A node returns after the log has moved on | It had missed 20,000 orders, and wrote 1,835 MiB in 50 s | It had missed 442,000, which is an hour's, and wrote 84 MiB in 11 s with its start |
+| A lost disk, on idle nodes | 1,944 MiB in 44 s, at a steady 48 MiB/s | 1,911 MiB in 12 s, and in 19 s with the source's cache emptied. Both ended at over 200 MiB/s, after a slow start |
+| A lost disk, beside 800 orders/s of `flash` | | 1,758 MiB in 29 s. The accepts' p99 was 38.2 ms, and 38.4 in the run before it |
+
+A store that 0.5.0 had written was sealed 150 s after the cluster version was raised, beside 500 orders/s. Two replicas wrote the same files.
+`verify`, 200 customers' old orders and keys, and the export of one minute passed on both clusters afterwards. No rebuild has been timed beside a sale at its full rate.
+
+| Change to the rebuild | MiB/s on idle nodes, once it had got going |
+|---|---|
+| 0.5.0 | 48, which was its limit |
+| A limit of 256 that falls with the loop's load, and chunks of 15 ms of the pace | 150 to 165 |
+| Writing one chunk while the next is fetched | 175 to 230 |
+
+## How it is checked
+
+- `SealedFilesTest` compares every kind of read with a model, through late changes, erasures and deleted ranges, and requires a follower that checkpoints and purges at other times to end with the same files.
+  It also cuts the power, fails a call and fills the disk at each step of a gathering.
+- `SealedReplicasTest` has a group of three with lost disks, damaged files and a node that is given away in its absence. `SealingIT` has real nodes.
+- Seeds of 32 billion seal every few orders, beside all the other faults but flipped bits. Of the first 175, none failed. In 115 of them the files were compared at the end: the replicas of 163 stores had the same, and those of 4 did not.
+  I did not look into those four. A replica may not have pruned yet, or may have had no room for a cut.
+
+## What I nearly got wrong
+
+- **A key that is dated years ahead was stored as undated.** A look-up by its date would have skipped its file, and charged twice. It now has a mark of its own. Keys of earlier releases have no date, and are never skipped.
+- **Final files without any filter,** as the tester proposed, would make the list of a new customer read one block for each day of history. A filter of customers costs 0.3 bytes an order.
+- **A search that skips a newer run can meet a row's older version.** So it drops every sealed row whose own times are outside its span.
+- **The keys of archived orders** would have stayed in the replica's own file, and been rewritten every hour. Their table is sealed too, and an epoch's files are dropped unread.
+- **Cutting by the clock** would give a quiet shop a run for every day, however few orders it had. Cuts go by bytes, and need no clock.
+
+## What is left
+
+- **Orders still leave for the archive row by row** ([why](archiving-sealed-orders.md)). By my estimate their deletes, their keys' moves and the files that a sweep only half empties add 600 to 700 bytes to an order's life, which `Grow` does not count.
+  Deletes also make the merge policy merge the replica's own files whole, long before the next cut. Counting dead rows by table would end that. To drop whole runs, a cut must be exact and not advice: a replica that has lost one would have to fetch its peers' files.
+- **Open files have no bound but the history that a node leads.** A file that no read has used between two seals is closed, but a list of a customer with few orders asks every run. That is about 2,500 descriptors and mappings for a week at the normal load.
+  Without an archive it reaches Linux's older default of 65,530 mappings after about half a year, at 2 TB a node. The cure is a cache of open files, and gathering old days into months.
+- **A new leader opens its sealed files on demand,** off the loop. Lists wait for that, as do orders whose keys are not UUIDv7s. Nobody has timed it on a slow disk.
+- **Late changes widen their files' span of time,** so the read of one old order may look into each later run in which its customer has orders. A filter of the late rows' whole keys would end that.
+- **One damaged sealed file still takes its replica out** until all the others have been read through, and three replicas with different damaged files stop their shard. They could fetch just that file, and go on serving.

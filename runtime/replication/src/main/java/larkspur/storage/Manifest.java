@@ -99,7 +99,7 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
                 .map(name -> {
                     String path = folder + "/" + name;
                     try (Disk.File file = disk.open(path)) {
-                        return decode(Sealed.read(file, 0, Math.toIntExact(file.size()), path));
+                        return decode(Checksummed.read(file, 0, Math.toIntExact(file.size()), path));
                     }
                 });
     }
@@ -157,7 +157,7 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
         byte[] names =
                 entries().map(Entry::line).collect(Collectors.joining("\n")).getBytes(US_ASCII);
         ByteBuffer fields = ByteBuffer.allocate(
-                        1 + 2 * Long.BYTES + Integer.BYTES + names.length + Sealed.CHECKSUM_BYTES)
+                        1 + 2 * Long.BYTES + Integer.BYTES + names.length + Checksummed.CHECKSUM_BYTES)
                 .put(version())
                 .putLong(number)
                 .putInt(checkpoint.term())
@@ -166,7 +166,7 @@ record Manifest(long number, Position checkpoint, List<Entry> files, Optional<En
         String partial = folder + "/" + PARTIAL;
         disk.delete(partial);
         try (Disk.File file = disk.open(partial)) {
-            file.write(0, Sealed.seal(fields, 0).flip());
+            file.write(0, Checksummed.end(fields, 0).flip());
             file.sync();
         }
         disk.rename(partial, folder + "/" + name());

@@ -60,7 +60,7 @@ final class SealedRuns {
         try (Disk.File file = disk.open(path)) {
             stored = file.read(0, Math.toIntExact(file.size()));
         }
-        ByteBuffer list = Sealed.check(stored, stored.length, path);
+        ByteBuffer list = Checksummed.check(stored, stored.length, path);
         if (!entry.fingerprint().equals(fingerprintOf(stored))) {
             throw new Corruption(path + " is not the file that the manifest names");
         }
@@ -93,8 +93,8 @@ final class SealedRuns {
     /** It is durable on return. */
     Manifest.Entry write(Disk disk, String folder, String name) {
         byte[] list = encode();
-        byte[] stored = new byte[list.length + Sealed.CHECKSUM_BYTES];
-        Sealed.seal(ByteBuffer.wrap(stored).put(list), 0);
+        byte[] stored = new byte[list.length + Checksummed.CHECKSUM_BYTES];
+        Checksummed.end(ByteBuffer.wrap(stored).put(list), 0);
         try (Disk.File file = disk.open(folder + "/" + name)) {
             file.write(0, ByteBuffer.wrap(stored));
             file.sync();
@@ -122,7 +122,7 @@ final class SealedRuns {
     }
 
     private static OptionalLong fingerprintOf(byte[] stored) {
-        int checksum = ByteBuffer.wrap(stored).getInt(stored.length - Sealed.CHECKSUM_BYTES);
+        int checksum = ByteBuffer.wrap(stored).getInt(stored.length - Checksummed.CHECKSUM_BYTES);
         return OptionalLong.of((long) stored.length << Integer.SIZE | Integer.toUnsignedLong(checksum));
     }
 

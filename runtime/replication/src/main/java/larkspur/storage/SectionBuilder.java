@@ -98,7 +98,7 @@ final class SectionBuilder {
         ByteBuffer index = ByteBuffer.allocate(BloomFilter.bytesOf(groups)
                 + separators.size() * Section.ENTRY_BYTES
                 + separatorBytes
-                + Sealed.CHECKSUM_BYTES);
+                + Checksummed.CHECKSUM_BYTES);
         index.asLongBuffer().put(BloomFilter.build(hashes, hashCount));
         index.position(BloomFilter.bytesOf(groups));
         int separatorEnd = 0;
@@ -110,7 +110,7 @@ final class SectionBuilder {
                     .putInt(separatorEnd);
         }
         separators.forEach(index::put);
-        out.accept(Sealed.seal(index, 0).flip());
+        out.accept(Checksummed.end(index, 0).flip());
         Section.Place place = new Section.Place(
                 new Key(separators.getFirst()), blocksAt, indexAt, index.capacity(), groups, separators.size(), rows);
         separators.clear();

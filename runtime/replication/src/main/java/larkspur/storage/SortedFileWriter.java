@@ -100,9 +100,9 @@ final class SortedFileWriter implements AutoCloseable {
             endSection();
         }
         byte[] directory = directory(oldest ? 0 : rowsOverOlder);
-        reserve(directory.length + Sealed.CHECKSUM_BYTES + Integer.BYTES);
+        reserve(directory.length + Checksummed.CHECKSUM_BYTES + Integer.BYTES);
         int start = buffer.position();
-        Sealed.seal(buffer.put(directory), start).putInt(directory.length + Sealed.CHECKSUM_BYTES);
+        Checksummed.end(buffer.put(directory), start).putInt(directory.length + Checksummed.CHECKSUM_BYTES);
         flush();
         file.sync();
     }
@@ -129,7 +129,7 @@ final class SortedFileWriter implements AutoCloseable {
     private void endBlock() {
         reserve(Block.mostStoredBytes(blockBytes));
         Block.store(block, blockBytes, packing, buffer);
-        blockChecksums.update(buffer.slice(buffer.position() - Sealed.CHECKSUM_BYTES, Sealed.CHECKSUM_BYTES));
+        blockChecksums.update(buffer.slice(buffer.position() - Checksummed.CHECKSUM_BYTES, Checksummed.CHECKSUM_BYTES));
         blockBytes = 0;
         section.endBlock(sizeBytes());
     }

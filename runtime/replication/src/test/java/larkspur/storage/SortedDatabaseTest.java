@@ -134,7 +134,7 @@ class SortedDatabaseTest {
             byte[] stored = new byte[Block.mostStoredBytes(length)];
             ByteBuffer out = ByteBuffer.wrap(stored);
             Block.store(rows, length, Block.Packing.QUICK, out);
-            int packed = out.position() - Integer.BYTES - Sealed.CHECKSUM_BYTES;
+            int packed = out.position() - Integer.BYTES - Checksummed.CHECKSUM_BYTES;
             assertThat(LZ4Factory.fastestInstance()
                             .safeDecompressor()
                             .decompress(stored, Integer.BYTES, packed, length))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
@@ -84,6 +86,29 @@ class SealedReplicasTest {
 
         SealedName.verify(cluster.disk(2), ROWS, name);
         assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
+    }
+
+    @Test
+    void aGroupWhoseReplicasAllHaveDamagedFilesGoesOnOnceAnOperatorHasCopiedOneBetweenThem() {
+        NODES.forEach(cluster::start);
+        writeFor(10);
+        List<String> paths = sealedOn(0).stream().map(name -> ROWS + "/" + name).toList();
+        NODES.forEach(node -> cluster.disk(node).flipBit(paths.get(node), 9));
+        simulation.runFor(Duration.ofSeconds(90));
+        assertThat(NODES)
+                .allMatch(node -> cluster.stores(node).status().getFirst().damaged());
+
+        cluster.kill(0);
+        try (Disk.File sound = cluster.disk(1).open(paths.getFirst());
+                Disk.File damaged = cluster.disk(0).open(paths.getFirst())) {
+            damaged.write(0, ByteBuffer.wrap(sound.read(0, (int) sound.size())));
+        }
+        cluster.start(0);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(NODES)
+                .allMatch(node -> cluster.stores(node).status().getFirst().ready());
+        NODES.forEach(node -> sealedOn(node).forEach(name -> SealedName.verify(cluster.disk(node), ROWS, name)));
     }
 
     @Test

@@ -4,13 +4,13 @@ import java.nio.ByteBuffer;
 import larkspur.platform.Disk;
 
 /** A piece of a file: some bytes, and then their checksum. */
-final class Sealed {
+final class Checksummed {
     static final int CHECKSUM_BYTES = Integer.BYTES;
 
-    private Sealed() {}
+    private Checksummed() {}
 
     /** Appends the checksum of what the buffer holds from {@code start} on. */
-    static ByteBuffer seal(ByteBuffer piece, int start) {
+    static ByteBuffer end(ByteBuffer piece, int start) {
         return piece.putInt(Checksum.of(piece.array(), piece.arrayOffset() + start, piece.position() - start));
     }
 
