@@ -792,6 +792,7 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 
 - `console.test.js` expected the refund dialog to refuse `12,50`, which it now reads. It types `12.505`, which must still be refused, and `staff.test.js` has the amounts that could mean two things.
 - `OrderClientTest` expected a poll to wait 20 s, which outlasts a proxy's usual 15 s. It expects 10 s. `aResendWaitsOnlyForTheTimeThatIsLeft` needs a wait whose first poll is under that limit, so it waits 12 s in place of 19 s.
+- `JobsTest` expects the new field `by` in each action. `PackedBasketTest` and `OrderLayoutTest` also fill the new fields of a basket and an order.
 ### Three seeds, and a judge's own test
 
 - `verify` counts an order that shows `awaits_dispatch` toward the backlog's limit, unless its capture has failed. [The manual](../docs/outages.md) always did, and seed 9704277 blamed the nodes for a refusal while the warehouse refused a dispatch.

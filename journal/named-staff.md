@@ -25,4 +25,5 @@ Replicating it would have made the view depend on the groups that it is meant to
 ## Where to go on
 
 - Nodes could fetch the keys and propose them as the setting, which would spare the timer.
+- A list of the orders that are in a wait, by its name. Only the search example has one.
 - A limit on the amount that a `refund` scope may return.

@@ -13,6 +13,18 @@ The [feed](feed.md) already kept each event in its shard until a sink confirmed 
 
 The tests check the signatures with the Standard Webhooks project's own library, and all their receivers are on loopback.
 
+## Measured
+
+Three nodes, six shards, both simulators, the load and a receiver shared three cores. The receiver spoke TLS with a CA of its own, and answered each batch after 50 ms. Each row is one run.
+
+| Case | Result |
+|---|---|
+| 8,000 orders in 20 s, at up to 600 a second | All 40,000 events arrived once, the last within about a second |
+| 25,000 orders at 1,000 a second, while the receiver answered 503 | All settled, and the health report named the feed |
+| The receiver then returns | All 125,000 events arrived once within 9.2 s of the first, in batches of 492 on average. The shards end their pauses at different moments, so this is no ceiling |
+
+Webhooks have not been run at the full sale's rate.
+
 ## Where to go on
 
 - Filters by the type of event. Most receivers want two of the five.
