@@ -27,7 +27,7 @@ We kept the archive's format, and removed the costs that grew. So the sweep and 
 - It reads within the span of times that are due, so it opens no younger sealed file. If a wrong clock has dated any order in the future, it reads everything, since such an order is due by its key's age.
 - Its reads, those of the release and those of the keys' expiry are fetched off the loop, as a shopper's are.
 - The last release of each batch stores where the sweep goes on, and the last batch when it ended. A sweep that archives nothing writes nothing, so an idle shard stays idle.
-- It waits half a second between steps while the loop has no headroom, unless a disk is filling.
+- It waits half a second between steps while the loop has no headroom, unless a disk is filling or the next sweep is due. The first version lacked that last condition, and fell behind for good in a soak run on starved cores.
 - It runs at least daily, where it ran every 56 hours. The nodes then hold at most eight days, and not 9.3.
 
 ## The sweep for erased data

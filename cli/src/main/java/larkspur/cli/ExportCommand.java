@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -8,23 +9,34 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.util.Objects;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import larkspur.load.ClusterOptions;
 import larkspur.transport.Urls;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
 
-/** Follows the pages of {@code GET /v1/orders}, one at a time, so that it takes little from a sale that runs beside it. */
+/** Follows the pages of {@code GET /v1/orders} in one lane for each node, so that no node gives it much of a sale's time. */
 @Command(
         name = "export",
         description = "Write the orders of a span of time to standard output, as JSON Lines in any order.")
 final class ExportCommand implements Callable<Integer> {
+    private static final int MOST_LANES = 16;
 
     @Spec
     private CommandSpec command;
@@ -60,61 +72,77 @@ final class ExportCommand implements Callable<Integer> {
             description = "Go on from where an export of the same span has failed.")
     private String cursor = "";
 
+    private final AtomicLong orders = new AtomicLong();
+    private final AtomicBoolean hasMoved = new AtomicBoolean();
+    private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Api api = new Api(cluster.nodes(), cluster.operatorKey(), cluster.trust());
+        List<ExportLane> lanes = cursor.isEmpty() ? ExportLane.evenly(countLanes()) : ExportLane.resumedAt(cursor);
         // System.out would hide a full disk, and would encode by the locale.
         Writer out = new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
-        long orders = 0;
-        do {
-            orders += write(nextPage(api), out);
-        } while (!cursor.isEmpty());
-        command.commandLine().getErr().printf("Exported %,d order%s.%n", orders, orders == 1 ? "" : "s");
-        return 0;
-    }
-
-    /** Copies each order's text, which has no line break, and moves the cursor on. Returns how many there were. */
-    private int write(String page, Writer out) throws IOException {
-        int orders = 0;
-        try (JsonParser in = Json.MAPPER.createParser(page.toCharArray())) {
-            in.nextToken();
-            while (in.nextName() != null) {
-                if (in.currentName().equals("next_cursor")) {
-                    cursor = Objects.requireNonNullElse(in.nextStringValue(), "");
-                } else if (in.nextToken() == JsonToken.START_ARRAY
-                        && in.currentName().equals("orders")) {
-                    for (; in.nextToken() == JsonToken.START_OBJECT; orders++) {
-                        int start = offset(in);
-                        out.write(page, start, offset(in.skipChildren()) + 1 - start);
-                        out.write('\n');
-                    }
-                } else {
-                    in.skipChildren();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Callable<Boolean>> tasks = IntStream.range(0, lanes.size())
+                    .<Callable<Boolean>>mapToObj(number -> () -> follow(lanes.get(number), apiFrom(number), out))
+                    .toList();
+            for (Future<Boolean> ended : threads.invokeAll(tasks)) {
+                if (ended.state() == Future.State.FAILED) {
+                    throw new IOException(ended.exceptionNow().getMessage(), ended.exceptionNow());
                 }
             }
         }
-        out.flush();
-        return orders;
-    }
-
-    private static int offset(JsonParser in) {
-        return (int) in.currentTokenLocation().getCharOffset();
-    }
-
-    private String nextPage(Api api) throws InterruptedException {
-        try {
-            // A node of 0.5.0 refuses a parameter that it doesn't know, even an empty one.
-            String changed = (changedFrom + changedBefore).isEmpty()
-                    ? ""
-                    : "&changed_from=%s&changed_before=%s"
-                            .formatted(Urls.segment(changedFrom), Urls.segment(changedBefore));
-            return api.getText("/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s%s"
-                    .formatted(Urls.segment(from), Urls.segment(before), Urls.segment(cursor), changed));
-        } catch (Failure e) {
-            throw cursor.isEmpty()
-                    ? e
-                    : new Failure(e.getMessage() + ". The export is not complete. To append the rest, add --cursor="
-                            + cursor);
+        Failure first = failure.get();
+        if (first != null) {
+            throw hasMoved.get() || !cursor.isEmpty() ? incomplete(first, lanes) : first;
         }
+        command.commandLine().getErr().printf("Exported %,d order%s.%n", orders.get(), orders.get() == 1 ? "" : "s");
+        return 0;
+    }
+
+    private int countLanes() throws InterruptedException {
+        JsonNode map = apiFrom(0).get("/v1/topology");
+        return Math.clamp(Math.min(map.path("nodes").size(), map.path("shards").size()), 1, MOST_LANES);
+    }
+
+    /** Each lane begins with another node, since the node that answers spells out the orders. */
+    private Api apiFrom(int lane) {
+        List<URI> nodes = new ArrayList<>(cluster.nodes());
+        Collections.rotate(nodes, -lane);
+        return new Api(nodes, cluster.operatorKey(), cluster.trust());
+    }
+
+    /** Returns whether the lane has reached its end. It stops once any lane has failed. */
+    private boolean follow(ExportLane lane, Api api, Writer out) throws IOException, InterruptedException {
+        try {
+            while (!lane.isDone() && failure.get() == null) {
+                String page = api.getText(pathOf(lane));
+                synchronized (out) {
+                    orders.addAndGet(lane.write(page, out));
+                }
+                hasMoved.set(true);
+            }
+        } catch (Failure e) {
+            failure.compareAndSet(null, e);
+        }
+        return lane.isDone();
+    }
+
+    private String pathOf(ExportLane lane) {
+        // A node of 0.5.0 refuses a parameter that it doesn't know, even an empty one.
+        String changed = (changedFrom + changedBefore).isEmpty()
+                ? ""
+                : "&changed_from=%s&changed_before=%s"
+                        .formatted(Urls.segment(changedFrom), Urls.segment(changedBefore));
+        return "/v1/orders?limit=1000&accepted_from=%s&accepted_before=%s&cursor=%s%s"
+                .formatted(Urls.segment(from), Urls.segment(before), Urls.segment(lane.cursor()), changed);
+    }
+
+    private static Failure incomplete(Failure cause, List<ExportLane> lanes) {
+        String places = lanes.stream()
+                .filter(lane -> !lane.isDone())
+                .map(ExportLane::place)
+                .collect(joining(","));
+        return new Failure(
+                cause.getMessage() + ". The export is not complete. To append the rest, add --cursor=" + places);
     }
 }

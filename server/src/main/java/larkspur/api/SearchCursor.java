@@ -14,10 +14,20 @@ import larkspur.spi.Bytes;
  * @param buckets how many the next step covers. A shard's work beyond where the archive fills the page is wasted, so this follows
  *     what the last steps have covered
  */
-record SearchCursor(ByteString from, int buckets) {
+public record SearchCursor(ByteString from, int buckets) {
     static final SearchCursor START = new SearchCursor(OrderKeys.startOf(0), 16);
 
     private static final String SEPARATOR = ".";
+
+    /** The cursor that begins with a bucket. */
+    public static String textAt(int bucket) {
+        return new SearchCursor(OrderKeys.startOf(bucket), START.buckets).text();
+    }
+
+    /** The first bucket that a node's cursor has not wholly passed. */
+    public static int bucketIn(String text) {
+        return parse(text).bucket();
+    }
 
     /** The checksum refuses a cursor that was cut short, which would silently repeat orders. */
     static SearchCursor parse(String text) {

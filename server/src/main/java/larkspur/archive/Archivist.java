@@ -135,10 +135,12 @@ final class Archivist {
         sweeps.computeIfAbsent(shard, Sweep::new).search = null;
     }
 
-    /** A disk that is filling comes before the sale. */
-    private void afterBreath(int shard, Runnable step) {
-        boolean busy = loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1 && !intakes.isPressed(shard);
-        loop.schedule(busy ? BREATH_UNDER_LOAD : BREATH, step);
+    /** A sweep gives way to a sale, unless a disk is filling or the next sweep is due already. So a node that is always busy keeps up too. */
+    private void afterBreath(Sweep sweep, Runnable step) {
+        boolean givesWay = loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1
+                && !intakes.isPressed(sweep.shard)
+                && loop.nanoTime() - sweep.beganNanos < sweep.periodNanos();
+        loop.schedule(givesWay ? BREATH_UNDER_LOAD : BREATH, step);
     }
 
     private void takeTurn() {
@@ -265,10 +267,10 @@ final class Archivist {
                 if (!sweep.next.isEmpty()
                         && Bytes.compare(sweep.next, first.getSlice().getTo()) < 0
                         && bytes < sizes.batchBytes()) {
-                    afterBreath(sweep.shard, this::gather);
+                    afterBreath(sweep, this::gather);
                 } else if (copies.isEmpty()) {
                     noteProgress();
-                    afterBreath(sweep.shard, Archivist.this::takeTurn);
+                    afterBreath(sweep, Archivist.this::takeTurn);
                 } else {
                     begin();
                 }
@@ -356,7 +358,7 @@ final class Archivist {
             }
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {
                 archived += to - from;
-                afterBreath(sweep.shard, () -> release(to));
+                afterBreath(sweep, () -> release(to));
             });
         }
 
