@@ -36,3 +36,7 @@ Every node derives the first map from the number of founders alone, and stored m
 The nodes write straight to the command's output, and need nothing from it. If it is killed they go on, and the next one takes them over by their pid files.
 
 The first node kept losing the lock on its pid file. A start syncs every file in the folder, and closes it, which drops a POSIX lock. After that was mended, the pass that makes files private did the same, since Java opens a plain file to find that it can't be listed.
+
+## A drain that counted on a guess
+
+Seeds 9715511 and 9717357 drained the only node of a third machine, and that drain never ended. The directory had not yet heard the founders, and took the hosts in their URLs for their machines. A drain now counts only on founders that have been heard.

@@ -122,7 +122,10 @@ final class Commands {
         Stream<NodeRecord> others = clusterMap.seats().stream()
                 .filter(seat -> seat.getNode() != node
                         && seat.getState() == NodeRecord.State.ACTIVE
-                        && clusterMap.serves(seat, service));
+                        && clusterMap.serves(seat, service))
+                // A founder that has never been heard may yet name another machine than the host in its URL.
+                .filter(seat -> seat.getVersion() > 0
+                        || clusterMap.locationOf(seat.getNode()).machine().isEmpty());
         return clusterMap.countPlaces(service, others) >= Founding.COPIES
                 || !clusterMap.serves(clusterMap.seats().get(node), service);
     }

@@ -207,6 +207,7 @@ class PlannerTest {
         for (int node = 0; node < nodes; node++) {
             clusterMap.put(NodeRecord.newBuilder()
                     .setNode(node)
+                    .setVersion(1)
                     .setProfile(Profile.newBuilder().setUrl("http://" + machine.apply(node) + ":" + (8080 + node)))
                     .build());
         }
@@ -265,6 +266,18 @@ class PlannerTest {
         assertOnSeparateMachines(clusterMap);
         assertThat(Commands.judge(clusterMap, Command.newBuilder().setDrain(4).build()))
                 .isInstanceOf(Commands.Refused.class);
+    }
+
+    @Test
+    void aDrainDoesNotCountOnTheMachineOfAFounderThatHasYetToNameIt() {
+        ClusterMap clusterMap = founded(4, 24);
+        seatOnMachines(clusterMap, 4, node -> "host" + node);
+        Command drain = Command.newBuilder().setDrain(0).build();
+        assertThat(Commands.judge(clusterMap, drain)).isInstanceOf(Commands.Granted.class);
+
+        clusterMap.put(clusterMap.seats().get(3).toBuilder().setVersion(0).build());
+
+        assertThat(Commands.judge(clusterMap, drain)).isInstanceOf(Commands.Refused.class);
     }
 
     @Test
