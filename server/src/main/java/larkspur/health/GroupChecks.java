@@ -122,7 +122,8 @@ public final class GroupChecks {
 
     private static void judgeFeed(FeedBacklog feed, String trouble, Findings findings) {
         if (feed.getOn() && !trouble.isEmpty()) {
-            findings.raise(Alarm.FEED_FAILING, "The feed can't send events.").setDetail(trouble);
+            findings.raise(Alarm.FEED_FAILING, "The feed can't send events.")
+                    .setDetail("The cause: " + trouble + (trouble.endsWith(".") ? "" : "."));
         }
         if (feed.getEvents() > 0) {
             findings.oldest("event for the feed", feed.getLagMillis());
