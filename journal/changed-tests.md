@@ -807,3 +807,4 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 - `ErasureIT` leaves a shipment's new `added_at` out of its comparison. `PackedBasketTest` expects two more empty texts, and the simulators' `SettingsTest` lists `resume`.
 - `verify` takes an `action_required` that no `resume` has found to hold as a reason for `payment_declined`. It lets another authorization follow such a one without a replay, and with any card that the shopper has given. No order without `payment` can use that: P34 flags an interactive call for it, and bounds the tries and the time of the others.
 - `verify` demands the result `authorized` for a hold that an order shows, where an executed authorization was enough.
+- `pages.test.js` names the demo's card in `card`, where the basket had `declinedCard`.

@@ -38,4 +38,3 @@ The order keeps the warehouse's text in the field of the decline code, since no 
 ## Not built
 
 - `on_shortage` and `partly_reserved`, by which a shopper takes what is in stock. They need the amendment of a pass, and a `book` that frees the rest of a reservation.
-- The demo shop and the console show neither challenges, other cards nor short lines.

@@ -6,7 +6,13 @@ import { nameUuid } from "../../server/src/main/resources/larkspur/pages/console
 import { pollIntervalMs, Readings } from "../../server/src/main/resources/larkspur/pages/console/readings.js";
 import { refundKey } from "../../server/src/main/resources/larkspur/pages/console/refund-key.js";
 import { money } from "../../server/src/main/resources/larkspur/pages/format.js";
-import { aboutMoney, mayChange, outlook, stepsDone } from "../../server/src/main/resources/larkspur/pages/wording.js";
+import {
+  aboutMoney,
+  mayChange,
+  outlook,
+  standing,
+  stepsDone,
+} from "../../server/src/main/resources/larkspur/pages/wording.js";
 
 const ORDER = {
   status: "pending",
@@ -117,4 +123,15 @@ test("a refund that failed is told, unless a later one was made", () => {
     aboutMoney({ ...ORDER, charge: "charged", refunds: statuses.map((status) => ({ status, amount: 1000 })) });
   assert.match(words("failed"), /could not be made/);
   assert.doesNotMatch(words("failed", "refunded"), /could not be made/);
+});
+
+test("a waiting order doesn't claim that its step is under way, or tell the wait's name", () => {
+  const wait = { name: "fraud", state: "open", until: "2030-01-01T00:00:00Z" };
+  const headline = (order, fields) => standing({ ...ORDER, ...order, waits: [{ ...wait, ...fields }] }).headline;
+  assert.equal(headline({ step: "shipping" }), "We have your order, and it is waiting for its next step.");
+  assert.match(headline({ step: "shipping" }, { state: "passed" }), /booking your delivery/);
+  assert.match(headline({ status: "stuck" }), /paused/);
+  assert.match(headline({}, { needs: "payment_token", decline_code: "stolen_card" }), /^Your card was declined\. You/);
+  const rejected = { status: "rejected", reason: "payment_declined" };
+  assert.match(headline(rejected, { state: "closed", needs: "action", by: "timeout" }), /not confirmed in time/);
 });

@@ -126,7 +126,7 @@ describe("the pages", () => {
     const basket = {
       key: "k",
       name: "A",
-      declinedCard: false,
+      card: "good",
       undeliverable: false,
       items: [{ sku: "JASMINE-TEA", quantity: 1 }],
     };

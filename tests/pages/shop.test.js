@@ -476,3 +476,27 @@ test("an order is not called unplaced while an earlier press may still reach the
   await place(shop);
   assert.equal((await orders()).length, 1);
 });
+
+test("a shopper refuses one challenge and gives other cards, and approves the next order's", async () => {
+  const { shop, orders } = await openShop();
+  const answer = async (asked, given) => {
+    await button(listOf(shop), asked).click();
+    await button(shop, given).click();
+  };
+  await shop.getByLabel("Card").selectOption("challenged");
+  await place(shop);
+  await sees(listOf(shop), "waiting to be confirmed with your bank");
+  await answer("Confirm payment", "Not now");
+  await button(listOf(shop), "Confirm payment").click();
+  await inspect(shop, "shop-challenge");
+  await button(shop, "No, refuse it").click();
+  await answer("Use another card", "One that is declined");
+  await until(async () => (await orders())[0].waits[0].tries_left === 1);
+  await answer("Use another card", "One that works");
+  await sees(listOf(shop), "You were charged");
+
+  await startNewOrder(shop);
+  await place(shop);
+  await answer("Confirm payment", "Yes, approve it");
+  await until(async () => (await orders()).filter((order) => order.charge === "charged").length === 2);
+});

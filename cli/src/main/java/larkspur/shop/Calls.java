@@ -27,6 +27,11 @@ final class Calls {
                 .PUT(HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
     }
 
+    void post(URI url, Object body) throws IOException, InterruptedException {
+        send(HttpRequest.newBuilder(url)
+                .POST(HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
+    }
+
     private JsonNode send(HttpRequest.Builder builder) throws IOException, InterruptedException {
         HttpRequest request = builder.timeout(TIMEOUT).build();
         HttpResponse<String> response;

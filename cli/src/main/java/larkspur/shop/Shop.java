@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import larkspur.pages.Site;
 import larkspur.transport.HttpRequest;
@@ -29,7 +28,14 @@ final class Shop {
         String frames = String.join(" ", nodes.stream().map(URI::toString).toList());
         this.site = new Site()
                 .page("/", "larkspur/shop/shop.html", "frame-ancestors 'none'; frame-src " + frames)
-                .assets("larkspur/shop", "shop.js", "checkout.js", "order-frame.js", "shop.css", "goods.svg");
+                .assets(
+                        "larkspur/shop",
+                        "shop.js",
+                        "bank.js",
+                        "checkout.js",
+                        "order-frame.js",
+                        "shop.css",
+                        "goods.svg");
         this.till = till;
         this.passes = passes;
         this.switches = switches;
@@ -52,6 +58,7 @@ final class Shop {
                 serve(guest, known -> till.cancel(known, Json.read(request, Till.Receipt.class)));
             case "POST /api/refunds" ->
                 serve(guest, known -> till.refund(known, Json.read(request, Till.Receipt.class)));
+            case "POST /api/payments" -> serve(guest, known -> till.pay(known, Json.read(request, Till.Payment.class)));
             case "GET /api/switches" -> Json.of(200, switches.read());
             case "PUT /api/switches" -> {
                 switches.set(Json.read(request, Switches.Flip.class));
@@ -61,9 +68,15 @@ final class Shop {
         };
     }
 
-    private static HttpResponse serve(Optional<String> guest, Function<String, HttpResponse> service) {
-        return guest.map(service)
-                .orElseGet(() -> Json.problem(403, "The shop needs its cookie to know whose order this is."));
+    private interface Service {
+        HttpResponse serve(String guest) throws IOException, InterruptedException;
+    }
+
+    private static HttpResponse serve(Optional<String> guest, Service service)
+            throws IOException, InterruptedException {
+        return guest.isPresent()
+                ? service.serve(guest.get())
+                : Json.problem(403, "The shop needs its cookie to know whose order this is.");
     }
 
     /** Only a new guest gets a cookie, or an answer that was on its way would put back one that has just been cleared. */

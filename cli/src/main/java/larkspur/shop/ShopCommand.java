@@ -64,11 +64,12 @@ public final class ShopCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Trust trust = Trust.of(ca);
         var calls = new Calls(trust);
+        var switches = new Switches(calls, paymentUrl, warehouseUrl);
         var shop = new Shop(
                 nodes,
-                new Till(OrderClient.connect(nodes, storefrontKeys.getFirst(), trust)),
+                new Till(OrderClient.connect(nodes, storefrontKeys.getFirst(), trust), switches),
                 new Passes(calls, nodes, tokenKeys.getFirst().strip()),
-                new Switches(calls, paymentUrl, warehouseUrl));
+                switches);
         var loop = new NettyLoop("shop");
         HttpServer.start(
                 loop,

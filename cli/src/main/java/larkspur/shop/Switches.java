@@ -41,6 +41,10 @@ record Switches(Calls calls, URI payment, URI warehouse) {
         }
     }
 
+    void answerChallenge(String paymentReference, boolean passed) throws IOException, InterruptedException {
+        calls.post(payment.resolve("/sim/challenges"), Map.of("payment_reference", paymentReference, "passed", passed));
+    }
+
     private String fault(URI simulator) throws IOException, InterruptedException {
         JsonNode rules = calls.get(simulator.resolve(FAULTS));
         return rules.isEmpty() ? NONE : rules.path(0).path("fault").asString();

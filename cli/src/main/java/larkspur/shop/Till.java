@@ -1,18 +1,26 @@
 package larkspur.shop;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import larkspur.client.Address;
 import larkspur.client.Change;
+import larkspur.client.Checkout;
 import larkspur.client.ClientException;
 import larkspur.client.Line;
 import larkspur.client.NewOrder;
+import larkspur.client.Order;
 import larkspur.client.OrderClient;
 import larkspur.client.Placement;
 import larkspur.transport.HttpResponse;
 
 /** Prices a basket, and places, cancels or refunds its order. The browser says only what, and how many. */
-record Till(OrderClient orders) {
+record Till(OrderClient orders, Switches simulators) {
+    private static final Map<String, String> TOKENS =
+            Map.of("good", "tok_demo", "declined", "tok_decline_demo", "challenged", "tok_challenge");
+    private static final Checkout SHOPPER_IS_THERE = Checkout.of(null, Duration.ofMinutes(5), 3);
+
     static final List<Product> PRODUCTS = List.of(
             new Product("BLUE-TEAPOT", "Blue teapot", 3400),
             new Product("STONEWARE-MUG", "Stoneware mug", 1250),
@@ -22,17 +30,20 @@ record Till(OrderClient orders) {
     record Product(String sku, String name, long price) {}
 
     /** The key is the checkout's. The page changes it only when the shopper starts a new order, so none is bought twice. */
-    record Basket(String key, List<Item> items, String name, boolean declinedCard, boolean undeliverable) {}
+    record Basket(String key, List<Item> items, String name, String card, boolean undeliverable) {}
 
     record Item(String sku, int quantity) {}
 
     record Receipt(String order) {}
 
+    /** What the shopper has answered to a challenge, or in the form for another card. */
+    record Payment(String order, String key, String answer) {}
+
     HttpResponse sell(String customer, Basket basket) {
         var order = new NewOrder(
                 basket.items().stream().map(Till::priced).toList(),
                 "USD",
-                basket.declinedCard() ? "tok_decline_demo" : "tok_demo",
+                tokenOf(basket.card()),
                 Address.of(
                         basket.name(),
                         "1 High Street",
@@ -41,7 +52,10 @@ record Till(OrderClient orders) {
                         "US"));
         Placement placement;
         try {
-            placement = orders.place(customer, basket.key(), order);
+            placement = orders.place(
+                    customer,
+                    basket.key(),
+                    basket.card().equals("challenged") ? order.withPayment(SHOPPER_IS_THERE) : order);
         } catch (ClientException e) {
             if (e.problem().code().equals("key_reused")) {
                 return Json.problem(
@@ -82,6 +96,41 @@ record Till(OrderClient orders) {
     HttpResponse refund(String customer, Receipt receipt) {
         return answer(
                 orders.refundRest(customer, receipt.order(), "return"), "There is nothing to refund on this order.");
+    }
+
+    HttpResponse pay(String customer, Payment payment) throws IOException, InterruptedException {
+        String tooLate = "This order is no longer waiting for that.";
+        return switch (payment.answer()) {
+            case "good_card", "declined_card" ->
+                answer(
+                        orders.replaceCard(
+                                customer,
+                                payment.order(),
+                                payment.key(),
+                                tokenOf(payment.answer().replace("_card", ""))),
+                        tooLate);
+            case "approve", "refuse" -> {
+                String reference = orders.read(customer, payment.order())
+                        .filter(order -> order.waits().stream()
+                                .anyMatch(
+                                        wait -> wait.state() == Order.Wait.State.OPEN && "action".equals(wait.needs())))
+                        .map(Order::paymentReference)
+                        .orElse(null);
+                if (reference == null) {
+                    yield Json.problem(409, tooLate);
+                }
+                simulators.answerChallenge(reference, payment.answer().equals("approve"));
+                yield answer(orders.wakePayment(customer, payment.order()), tooLate);
+            }
+            default -> throw new IllegalArgumentException("There is no such answer.");
+        };
+    }
+
+    private static String tokenOf(String card) {
+        if (!TOKENS.containsKey(card)) {
+            throw new IllegalArgumentException("There is no such card.");
+        }
+        return TOKENS.get(card);
     }
 
     private static HttpResponse answer(Change<?> change, String ifRefused) {

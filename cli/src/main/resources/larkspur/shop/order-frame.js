@@ -1,7 +1,9 @@
 // The shopper's page, in a frame, from whichever node answers.
-import { request } from "./http.js";
+import { askShopper } from "./bank.js";
+import { newKey, request } from "./http.js";
 
 const RENEW_MS = 60_000;
+const PATHS = { cancel: "/api/cancellations", refund: "/api/refunds" };
 
 export class OrderFrame {
   element = Object.assign(document.createElement("iframe"), { title: "Your orders" });
@@ -31,10 +33,13 @@ export class OrderFrame {
     });
   }
 
-  /** Takes a shopper's wish to cancel or to be refunded to the shop's server, and tells the page if it was not granted. */
+  /** Takes a shopper's wish to cancel, to pay or to be refunded to the shop's server, and tells the page if it was not granted. */
   async #passOn({ ask, order }, origin) {
-    const path = ask === "cancel" ? "/api/cancellations" : "/api/refunds";
-    const trouble = await request(path, { method: "POST", body: { order } }).then(
+    const body = ask in PATHS ? { order } : { order, key: newKey(), answer: await askShopper(ask) };
+    if (body.answer === "") {
+      return;
+    }
+    const trouble = await request(PATHS[ask] ?? "/api/payments", { method: "POST", body }).then(
       () => null,
       (failure) => failure.message,
     );
@@ -49,7 +54,7 @@ export class OrderFrame {
       this.showing &&= node === this.node;
       [this.node, this.#guest, this.#sentAt, this.#loading] = [node, guest, Date.now(), !this.showing];
       this.element.contentWindow.location.replace(
-        `${node}/orders#token=${token}&offer=cancel,refund&orders=${this.#listed}`,
+        `${node}/orders#token=${token}&offer=cancel,refund,pay&orders=${this.#listed}`,
       );
     }
   }

@@ -58,13 +58,20 @@ function tracking({ tracking_number, shipments = [], pending_changes = [] }) {
   return rows.length > 0 ? html`<dt>Tracking</dt><dd>${rows}</dd>` : "";
 }
 
+function shortage({ short = [] }, line) {
+  const found = short.find((each) => each.line === line);
+  return found
+    ? html` <span class="badge bad">${found.available ? `Only ${found.available} left` : "Sold out"}</span>`
+    : "";
+}
+
 export function receipt(order) {
   const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
   const row = (what, amount) =>
     html`<div class="row spread"><span>${what}</span><span>${money(amount, order.currency)}</span></div>`;
-  const lines = order.lines.map((line) =>
-    row(html`${line.quantity} × <bdi>${line.sku}</bdi>`, line.quantity * line.unit_price),
+  const lines = order.lines.map((line, index) =>
+    row(html`${line.quantity} × <bdi>${line.sku}</bdi>${shortage(order, index)}`, line.quantity * line.unit_price),
   );
   const adjustments = order.adjustments?.map((each) =>
     row(html`${label(each.kind)} <bdi class="quiet">${each.label}</bdi>`, each.amount),

@@ -5,7 +5,7 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { awaits, isFinal, mayChange, standing } from "./wording.js";
+import { awaits, isFinal, mayChange, openWait, standing } from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -86,8 +86,17 @@ function askingShop(order) {
   const said =
     !shown &&
     (tooLate ? "It is too late to cancel: the order was confirmed meanwhile." : account.shopSaid.get(order.id));
-  return html`${cancellable ? offer("cancel", order) : ""}
+  return html`${offers("pay") && !shown ? paying(order) : ""}${cancellable ? offer("cancel", order) : ""}
     ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+}
+
+/** The shop shows its provider's challenge or card form. */
+function paying(order) {
+  const needs = openWait(order)?.needs;
+  const words = needs === "action" ? "Confirm payment" : "Use another card";
+  return needs
+    ? html`<div><button class="filled busy" @click=${() => askShop(needs, order)}>${words}</button></div>`
+    : "";
 }
 
 /** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */

@@ -20,6 +20,7 @@ const REASONS = {
   out_of_stock: "Sorry, something in your order is sold out.",
   undeliverable: "Sorry, we can't deliver to this address.",
   duplicate: "You had already placed this order, so we cancelled the repeat.",
+  wait_timed_out: "Sorry, your order waited too long, so we cancelled it.",
 };
 
 // Any other code stays unexplained, since some tell of suspected fraud.
@@ -70,12 +71,49 @@ export function refundSum({ refunds = [] }, status) {
   return refunds.filter((refund) => refund.status === status).reduce((sum, refund) => sum + refund.amount, 0);
 }
 
+/** Any open wait that holds the order up. Its name is the shop's own, so a shopper isn't told it. */
+export function openWait({ status, waits = [] }) {
+  return ["pending", "replaying"].includes(status) ? waits.find((wait) => wait.state === "open") : undefined;
+}
+
+function standingIn({ needs, decline_code }) {
+  switch (needs) {
+    case "action":
+      return {
+        tone: "warn",
+        badge: "Not paid yet",
+        headline: "Your payment is waiting to be confirmed with your bank.",
+      };
+    case "payment_token": {
+      const cause = decline_code === "authentication_required" ? undefined : DECLINES.get(decline_code);
+      return {
+        tone: "warn",
+        badge: "Needs a card",
+        headline: `${cause ?? REASONS.payment_declined} You can try another.`,
+      };
+    }
+    default:
+      return { tone: "plain", badge: "Waiting", headline: "We have your order, and it is waiting for its next step." };
+  }
+}
+
+function reasonOf(order) {
+  const unconfirmed = order.waits?.some((wait) => wait.needs === "action" && wait.by === "timeout");
+  return unconfirmed
+    ? "Your payment was not confirmed in time."
+    : (DECLINES.get(order.decline_code) ?? REASONS[order.reason]);
+}
+
 /** The tone, a word or two for the badge, and what is going on. */
 export function standing(order) {
   if (awaits(order, "cancellation")) {
     return { tone: "plain", badge: "Being cancelled", headline: "We're cancelling your order." };
   }
-  const reason = DECLINES.get(order.decline_code) ?? REASONS[order.reason];
+  const wait = openWait(order);
+  if (wait) {
+    return standingIn(wait);
+  }
+  const reason = reasonOf(order);
   switch (order.status) {
     case "confirmed":
       return {
@@ -106,6 +144,10 @@ export function outlook(order, nowMs) {
     const restart =
       order.reason === "hold_expired" ? "restart it with a new hold, or cancel it" : "restart or cancel it";
     return `${cause} Our staff can ${restart}, so there's no need to order again.`.trim();
+  }
+  const wait = openWait(order);
+  if (wait) {
+    return wait.needs ? `We'll wait until ${moment(wait.until)}.` : "";
   }
   if (isFinal(order) || !order.reason) {
     return "";
