@@ -40,3 +40,31 @@ The first node kept losing the lock on its pid file. A start syncs every file in
 ## A drain that counted on a guess
 
 Seeds 9715511 and 9717357 drained the only node of a third machine, and that drain never ended. The directory had not yet heard the founders, and took the hosts in their URLs for their machines. A drain now counts only on founders that have been heard.
+
+## Founding twelve machines of eight nodes
+
+In the directory's simulation, twelve founders with 192 empty shards took 21 s to admit 84 nodes one after another, and 40 s more to spread the shards. Every node then had two peers.
+The machines also ended in fixed threes, so all of a lost machine's work goes to two others.
+
+## Many logs on one disk
+
+`bench/syncs` wrote 32 KiB to each log and synced it every 5 ms, for 5 s, once for each count. The disk was a virtual one, on a machine where others were building and testing.
+
+| Logs | Median | p99 |
+|---|---|---|
+| 1 | 2.4 ms | 8.5 ms |
+| 4 | 0.5 ms | 6.8 ms |
+| 8 | 0.7 ms | 4.7 ms |
+| 16 | 0.3 ms | 4.3 ms |
+
+The neighbours' noise outweighs any effect of the count, so this shows only that such a disk takes 3,200 syncs a second. Run it on the fleet's machines before a sale.
+
+## What is left
+
+- **The sales on separate machines.** `bench/fleet --sale` has the four. Eight nodes have 1 GiB of log each on a large disk, and the sale `zone` stores about 6 GB on each machine, so give `--data` 20 GB.
+  `bench/aged` fills only a cluster of `up`, so those machines start without old orders.
+- **More heirs.** Nothing is built. `Trios.regroup` is the one place that gives a node two peers. A rival would form blocks of six or nine nodes in which each pair of zones shares equally many shards,
+  with four or six shards a node. Compare them under stolen CPU on quiet cores, since each further peer costs a packet a tick.
+- **Splits side by side.** Nothing is built. Shards are numbered without gaps, and the map, the backup and a restore rely on that. So several parents could install their children's fences at once, but must fork in order.
+- **Node numbers.** They still end at 10,000. A machine that returns under its URL keeps its numbers, if it was drained and is resumed. A new URL could take over the seat of a drained node that is silent, with a new value in the seat's `era`,
+  which the handshake already compares. That needs `twins.pml` first, since the old machine may come back. The heartbeat's period also grows with every seat, so it should count only nodes that have not left.

@@ -49,3 +49,10 @@ One machine is never a zone that is down, whatever its size, since a single mach
 - A node that was only cut off for more than 4 s must be promoted before it counts again, which takes both other voters. If one of them dies just as the cut heals, the shard waits for that one. Before, it would have gone on.
 - Each restart of a node costs its groups three changes of members, and each holds the group's writes for one round trip.
 - Shards have two copies for up to an hour while a zone is down. The alarm `copy_missing` stands meanwhile, and a drain of the zone ends the wait.
+
+## On real processes
+
+`larkspur chaos --nodes 6 --machines 6 --zones 3 --seed 1 --rate 100 --faults lose-zone` ran once, on three busy cores. A zone of two nodes was cut off, and 7 s later a node of another zone was killed and started.
+Every group had a stand-in by then. The longest stall of a shard was 5.4 s, which ended before the zone was back. No snapshot was fetched, and `verify` passed.
+
+A first run with `--nodes 8 --machines 4` showed a stall of only 1.6 s, and proved nothing about stand-ins. Its lost zone was one machine, which had been rebuilt after `chaos`'s 8 s.

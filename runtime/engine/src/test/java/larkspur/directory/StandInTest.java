@@ -102,6 +102,19 @@ class StandInTest {
     }
 
     @Test
+    void aSecondDeathIsAwaitedThoughTheFirstNodeReturns() {
+        town.cluster.process(3).pause();
+        town.run(6);
+        town.destroy(4);
+        town.cluster.process(3).resume();
+        town.run(5);
+        assertThat(town.cluster.stores(5).status()).isNotEmpty().allMatch(replica -> replica.leadership() == null);
+
+        town.cluster.start(4);
+        town.awaitSettledOn(ALL);
+    }
+
+    @Test
     void aStandInThatDiesIsReplaced() {
         ZONE_0.forEach(town.cluster::kill);
         town.run(8);
