@@ -43,12 +43,14 @@
         <include>deploy/*.*</include>
         <include>deploy/container/Dockerfile</include>
         <include>deploy/kubernetes/larkspur/**</include>
+        <include>examples/fraud/*.*</include>
         <include>examples/order-search/*.*</include>
         <!-- The manual and the journal link to these. -->
         <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>
-        <include>orders/src/main/java/larkspur/intake/orders/Progress.java</include>
-        <include>orders/src/main/java/larkspur/intake/orders/Storefront.java</include>
+        <include>orders/src/main/java/larkspur/intake/orders/Lifecycle.java</include>
+        <include>orders/src/main/java/larkspur/intake/saga/OrderSaga.java</include>
+        <include>orders/src/main/java/larkspur/intake/storefront/Storefront.java</include>
         <include>orders/src/main/java/larkspur/payment/Payment.java</include>
         <include>runtime/engine/src/main/java/larkspur/engine/calls/CallAttempt.java</include>
         <include>runtime/engine/src/main/java/larkspur/engine/calls/RetryPolicy.java</include>

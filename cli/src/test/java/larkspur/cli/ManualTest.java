@@ -59,8 +59,8 @@ class ManualTest {
                 .filter(code -> code.startsWith("```sh") || !code.startsWith("```"))
                 .flatMap(code -> CALL.matcher(code.replace("\\\n", " ")).results())
                 .map(call -> List.of(call.group(1).trim().split(" +", -1)))
-                // The launcher hands these to other programs.
-                .filter(words -> !List.of("test", "stripe-adapter").contains(words.getFirst()))
+                // The launcher runs these itself, or hands them to other programs.
+                .filter(words -> !List.of("test", "train", "stripe-adapter").contains(words.getFirst()))
                 .flatMap(words -> unknownWords(root, words).stream())
                 .toList();
     }
