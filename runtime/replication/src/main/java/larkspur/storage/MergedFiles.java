@@ -31,6 +31,7 @@ final class MergedFiles implements AutoCloseable {
 
     private Key boundOfNextRun;
     private Key sought;
+    private int rowsRead;
 
     /** The files are newest first. Without {@code to}, it walks all their tables. */
     MergedFiles(List<SortedFile> files, Key from, @Nullable Key to, BlockPool blocks) {
@@ -88,6 +89,7 @@ final class MergedFiles implements AutoCloseable {
     }
 
     boolean next() {
+        rowsRead++;
         moved(current, cursors[current].next());
         return settle();
     }
@@ -112,7 +114,15 @@ final class MergedFiles implements AutoCloseable {
     private void openNextRun() {
         RunCursor cursor = new RunCursor(runs.get(nextRun), files.size() + nextRun, to, reads, blocks);
         cursors[live++] = cursor;
-        moved(live - 1, cursor.seek(sought, sought.head(), prefixHash));
+        try {
+            moved(live - 1, cursor.seek(sought, sought.head(), prefixHash));
+        } catch (NotCached miss) {
+            // Only a list has a bound of its own for each run.
+            boolean isList = !boundOfNextRun.equals(sought) && reads.span().equals(Span.ALL);
+            throw isList && to != null
+                    ? new NotCached(new ListFetch(runs.subList(nextRun, runs.size()), sought, to, rowsRead))
+                    : miss;
+        }
         awaitRun(nextRun + 1);
     }
 

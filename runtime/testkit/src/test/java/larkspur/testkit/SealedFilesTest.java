@@ -171,6 +171,24 @@ class SealedFilesTest {
     }
 
     @Test
+    void oneFetchBringsAPageFromAllTheRunsThatItReachesAndFromNoOther() {
+        try (DiaryStore store = new DiaryStore(disk)) {
+            store.live(random, 5, Cut.GATHER);
+            sealedNames(disk).forEach(name -> disk.makeUnreadable(FOLDER + "/" + name));
+            IntStream.range(0, 7).forEach(_ -> store.live(random, 3, Cut.GATHER));
+            store.rows.database().allowWaiting(false);
+
+            assertThatThrownBy(() -> store.scan(Diary.writer(4), Diary.afterWriter(4), 21))
+                    .isInstanceOfSatisfying(NotCached.class, NotCached::fetch);
+
+            assertThat(store.scan(Diary.writer(4), Diary.afterWriter(4), 21)).hasSize(21);
+            assertThatThrownBy(() -> store.scan(Diary.writer(4), Diary.afterWriter(4), 22))
+                    .isInstanceOf(NotCached.class);
+            store.rows.database().allowWaiting(true);
+        }
+    }
+
+    @Test
     void aMissingFileIsNamedAtTheStart() {
         aged(2).close();
         String name = sealedNames(disk).get(3);
