@@ -81,7 +81,7 @@ The machine was shared and busy, and each figure is one run unless a range is gi
 | Seven days | 1,882 | 866 |
 | Stored for each, after seven days | 159 | 168 |
 
-The average order is 3.5 days old by then. One that stays for seven is written 771 + 14 × 159, or about 3,000 bytes, on 0.5.0. Sealed, it is not written again after its first day.
+A shard of the full size wrote 830 in its first day. The average order is 3.5 days old after a week. One that stays for seven is written 771 + 14 × 159, or about 3,000 bytes, on 0.5.0. Sealed, it is not written again after its first day.
 I had counted 700, and had left out that an hourly run is larger than a final one. It holds few orders of any one customer, so their addresses don't compress, and it takes 211 bytes an order.
 
 ### Real nodes

@@ -1,7 +1,12 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import java.util.Optional;
+import larkspur.platform.Disk;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -21,6 +26,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Whole clusters that seal every few orders. */
 class SealingTest {
     private static final Plan PLAN = Shop.small(Duration.ofMinutes(1), Duration.ofSeconds(1), 2);
+
+    /** No four of its letters occur elsewhere, so LZ4 leaves it whole. */
+    private static final String SECRET = "qZxJvKwYpB";
 
     /** Each row gets a file of its own, so that no neighbour's date can keep a look-up from skipping it. */
     private static final Plant SEALING = new Plant() {
@@ -62,6 +70,58 @@ class SealingTest {
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast());
         order.getPlaceBuilder().setKey(new UUID(millis << 16 | 0x7000, Long.MIN_VALUE).toString());
         return order;
+    }
+
+    /** An order's sealed version must go from every replica, whatever has happened to its shard or its row since. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refund", "split", "archive", "absence"})
+    void anErasureReachesEverySealedFileAfterA(String event) {
+        Shop.run(PLAN, SEALING, shop -> {
+            shop.world.<JsonNode>insist(
+                    "a setting",
+                    then -> shop.world.clients.operate("PATCH", "/v1/settings", "{\"erase_within\": \"1m\"}", then));
+            String customer = shop.world.shoppers.customers().getLast();
+            Exchange.Builder order = shop.world.shoppers.newOrder(customer);
+            order.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setLine2(SECRET);
+            Exchange placed = shop.ask(order);
+            shop.idle(20);
+            assertThat(filesWithSecret(shop)).hasSize(3).allMatch(path -> path.contains("/sealed-"));
+
+            switch (event) {
+                case "refund" -> shop.refund(placed.getOrders(0), "return", 1);
+                case "split" -> shop.splitTo(2);
+                case "archive" -> {
+                    ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(2)));
+                    ArchiveTest.awaitOrdersOnNodes(shop, 0);
+                }
+                default -> shop.world.fleet.cluster().kill(2);
+            }
+            shop.idle(10);
+            assertThat(shop.decide(Clients.erasing(customer)).getHttpStatus()).isEqualTo(202);
+            shop.idle(20);
+            shop.world.fleet.startIfDead(2);
+            shop.idle(60);
+
+            assertThat(filesWithSecret(shop)).isEmpty();
+        });
+    }
+
+    private static List<String> filesWithSecret(Shop shop) {
+        return PLAN.founders().stream()
+                .<Disk>map(shop.world.fleet.cluster()::disk)
+                .flatMap(disk -> pathsUnder(disk, "stores").filter(path -> hasSecret(disk, path)))
+                .toList();
+    }
+
+    private static Stream<String> pathsUnder(Disk disk, String path) {
+        List<String> names = disk.list(path);
+        return names.isEmpty() ? Stream.of(path) : names.stream().flatMap(name -> pathsUnder(disk, path + "/" + name));
+    }
+
+    private static boolean hasSecret(Disk disk, String path) {
+        try (Disk.File file = disk.open(path)) {
+            return new String(file.read(0, (int) file.size()), ISO_8859_1).contains(SECRET);
+        }
     }
 
     static LongStream seeds() {
