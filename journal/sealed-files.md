@@ -104,6 +104,16 @@ A store that 0.5.0 had written was sealed 150 s after the cluster version was ra
 | A limit of 256 that falls with the loop's load, and chunks of 15 ms of the pace | 150 to 165 |
 | Writing one chunk while the next is fetched | 175 to 230 |
 
+### Lists with a cold cache
+
+A read that misses the page cache is dropped, and starts again once its block has been fetched. A page of 20 did so for each of about seven runs. `ListFetch` now brings the rest of the page from all runs in one trip.
+One pinned node with 12 million orders took 700 orders/s of `flash`, while its files were evicted twice a second. There was time for one run each, so the size of the gain is uncertain.
+
+| | µs of CPU an order | Of which on the loop | Disk reads an order, with its lists | Lists' p99, ms |
+|---|---|---|---|---|
+| One block for each trip | 922 | 570 | 2.01 | 168 |
+| One trip for each page | 819 | 446 | 2.15 | 55 |
+
 ## How it is checked
 
 - `SealedFilesTest` compares every kind of read with a model, through late changes, erasures and deleted ranges, and requires a follower that checkpoints and purges at other times to end with the same files.

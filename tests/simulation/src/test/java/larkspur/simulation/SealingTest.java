@@ -3,18 +3,16 @@ package larkspur.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
-import java.util.Optional;
-import larkspur.platform.Disk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.node.SealedTables;
+import larkspur.platform.Disk;
 import larkspur.replication.Machine;
 import larkspur.storage.Merges;
 import larkspur.storage.Sealing;
@@ -22,6 +20,8 @@ import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Whole clusters that seal every few orders. */
 class SealingTest {
