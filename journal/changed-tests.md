@@ -787,6 +787,7 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 - `DirectoryTest.aShortAbsenceMovesNothing` demanded that the map does not change in 5 s of silence, which now brings stand-ins. It demands the same targets afterwards, and that no other node was sent any data.
 - `HoldTest` builds a repair that has reached its learner. It now waits for the repair, since a stand-in brings the same members earlier. One test of `IdentityTest` needs a map that still has a dead voter whom the shard has replaced, and runs at cluster version 5, as does `LostDisksTest`. Their assertions are the same.
 - The script for a large fleet expected a lost zone to be rebuilt within 55 to 90 s. It now expects no change for two minutes, and a repair within 30 s of a drain.
+- `OldStepTest.aStepIsFoundThoughItsTermsHaveGoneBack` also rolls all three replicas of the directory back, which nobody could tell before. Its stand-in now can, so those replicas wait for an operator, as any majority of old folders does. The test has the same faults, and demands the charged order with the directory still down. It then demands the reason, and that all nodes are ready once the folders are marked.
 - A quarter of the seeds name machines, and run differently than before. `Layout` compares the shares of nodes that have the same zone and the same machine, and also demands three machines for each group.
 ### The console's amounts
 

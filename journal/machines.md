@@ -68,3 +68,16 @@ The neighbours' noise outweighs any effect of the count, so this shows only that
 - **Splits side by side.** Nothing is built. Shards are numbered without gaps, and the map, the backup and a restore rely on that. So several parents could install their children's fences at once, but must fork in order.
 - **Node numbers.** They still end at 10,000. A machine that returns under its URL keeps its numbers, if it was drained and is resumed. A new URL could take over the seat of a drained node that is silent, with a new value in the seat's `era`,
   which the handshake already compares. That needs `twins.pml` first, since the old machine may come back. The heartbeat's period also grows with every seat, so it should count only nodes that have not left.
+
+## Rehearsals of the four sales
+
+`bench/fleet-rehearsal` played them on three busy cores, with nodes that had no warm-up and only the quick compiler. They show that the scripts work and that `verify` passes, and nothing about speed.
+
+| Sale | Machines and nodes | Peak, and length | Undecided | Accept p99 | `verify` |
+|---|---|---|---|---|---|
+| `zone` | 6 of 2 | 200 a second, 99 s | 1,629 of 18,332 | 18 s | Passed |
+| `zone` | 6 of 1 | 100 a second, 99 s | 0 of 9,169 | 3.8 s | Passed |
+| `brief` | 4 of 1 | 200 a second, 63 s | 0 of 12,072 | 210 ms | Passed |
+
+The first run's processes wanted more than the three cores, and its accepts took seconds from the start, before the zone was frozen. I did not show that this was the only cause.
+In both runs of `zone` the groups got stand-ins, no node was lost, and no snapshot was fetched.

@@ -211,11 +211,22 @@ class OldStepTest {
             shop.idle(3);
 
             rollBack(shop.world, copy, "stock", () -> {});
-            shop.awaitRecovery();
+            shop.idle(5);
+            shop.world.awaitRecovery();
 
             SeenOrder later = shop.placeHeldUpBy();
             shop.awaitRest();
             assertThat(shop.read(later).getCharge()).isEqualTo("charged");
+
+            // The directory has gone back with the step, and the stand-in that it had for the killed node can tell.
+            List<Integer> old = shop.world.plan.nodesOf("stock");
+            assertThat(shop.world.fleet.node(old.getLast()).directory().doubt().orElseThrow())
+                    .contains("are on older folders");
+            shop.world.fleet.closures().giveCause();
+            old.forEach(shop.world.fleet.cluster()::kill);
+            old.forEach(node -> RestoreCount.mark(shop.world.fleet.cluster().disk(node)));
+            old.forEach(shop.world.fleet::startIfDead);
+            shop.awaitRecovery();
         });
     }
 
