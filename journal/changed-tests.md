@@ -789,6 +789,9 @@ Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJ
 - The script for a large fleet expected a lost zone to be rebuilt within 55 to 90 s. It now expects no change for two minutes, and a repair within 30 s of a drain.
 - `OldStepTest.aStepIsFoundThoughItsTermsHaveGoneBack` also rolls all three replicas of the directory back, which nobody could tell before. Its stand-in now can, so those replicas wait for an operator, as any majority of old folders does. The test has the same faults, and demands the charged order with the directory still down. It then demands the reason, and that all nodes are ready once the folders are marked.
 - A quarter of the seeds name machines, and run differently than before. `Layout` compares the shares of nodes that have the same zone and the same machine, and also demands three machines for each group.
+
+A second reader read these five entries and the change to `OldStepTest`, and accepts them. That test now asserts more than before. The two tests that moved to cluster version 5 no longer cover version 6, where stand-ins keep their cases from arising in that form.
+
 ### The console's amounts
 
 - `console.test.js` expected the refund dialog to refuse `12,50`, which it now reads. It types `12.505`, which must still be refused, and `staff.test.js` has the amounts that could mean two things.
