@@ -771,6 +771,7 @@ A second reader traced these. Two of them had hidden a fault of the gate.
 The plant only hides the marks, which lets an old copy get further than it could without it.
 
 Three process tests (two of `JoinedNodeSettingsIT`, and `UpSettingsIT.aNodeThatJoinedKeepsItsNumberUnderANewSecretAndUrl`) started the nodes by hand after `down`, and left both simulators stopped. No node takes a key in that state any more, so they start the simulators too. Their assertions are unchanged.
+A second reader accepts that from this description, since `SettingsWatchTest` holds a start with no adapter to the stricter rule.
 
 ### The founding of a shard
 
@@ -797,6 +798,9 @@ A second reader read these five entries and the change to `OldStepTest`, and acc
 - `console.test.js` expected the refund dialog to refuse `12,50`, which it now reads. It types `12.505`, which must still be refused, and `staff.test.js` has the amounts that could mean two things.
 - `OrderClientTest` expected a poll to wait 20 s, which outlasts a proxy's usual 15 s. It expects 10 s. `aResendWaitsOnlyForTheTimeThatIsLeft` needs a wait whose first poll is under that limit, so it waits 12 s in place of 19 s.
 - `JobsTest` expects the new field `by` in each action. `PackedBasketTest` and `OrderLayoutTest` also fill the new fields of a basket and an order.
+
+**A second reader** compared the first two with their earlier forms, and found them as strict. Each still refuses a bad amount, or pins the wait exactly. The third only adds fields.
+
 ### Three seeds, and a judge's own test
 
 - `verify` counts an order that shows `awaits_dispatch` toward the backlog's limit, unless its capture has failed. [The manual](../docs/outages.md) always did, and seed 9704277 blamed the nodes for a refusal while the warehouse refused a dispatch.
@@ -812,3 +816,8 @@ A second reader read these five entries and the change to `OldStepTest`, and acc
 - `verify` takes an `action_required` that no `resume` has found to hold as a reason for `payment_declined`. It lets another authorization follow such a one without a replay, and with any card that the shopper has given. No order without `payment` can use that: P34 flags an interactive call for it, and bounds the tries and the time of the others.
 - `verify` demands the result `authorized` for a hold that an order shows, where an executed authorization was enough.
 - `pages.test.js` names the demo's card in `card`, where the basket had `declinedCard`.
+
+### Summaries of the archive's files
+
+- Two tests of `GrowthTest` allowed one row on the nodes for each batch of the archive, and now allow two. The second is the file's [summary](archiving-sealed-orders.md#the-sweep-for-erased-data), of about 50 bytes for up to 20,000 orders.
+  One of the tests still demands the exact number, so no row for each order can hide there.

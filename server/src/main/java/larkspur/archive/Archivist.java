@@ -136,11 +136,14 @@ final class Archivist {
     }
 
     /** A sweep gives way to a sale, unless a disk is filling or the next sweep is due already. So a node that is always busy keeps up too. */
-    private void afterBreath(Sweep sweep, Runnable step) {
-        boolean givesWay = loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1
+    private boolean givesWay(Sweep sweep) {
+        return loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1
                 && !intakes.isPressed(sweep.shard)
                 && loop.nanoTime() - sweep.beganNanos < sweep.periodNanos();
-        loop.schedule(givesWay ? BREATH_UNDER_LOAD : BREATH, step);
+    }
+
+    private void afterBreath(Sweep sweep, Runnable step) {
+        loop.schedule(givesWay(sweep) ? BREATH_UNDER_LOAD : BREATH, step);
     }
 
     private void takeTurn() {
@@ -358,7 +361,11 @@ final class Archivist {
             }
             ask(ArchiveRequest.newBuilder().setRelease(shelved), _ -> {
                 archived += to - from;
-                afterBreath(sweep, () -> release(to));
+                if (to < copies.size() && givesWay(sweep)) {
+                    loop.schedule(BREATH_UNDER_LOAD, () -> release(to));
+                } else {
+                    release(to);
+                }
             });
         }
 

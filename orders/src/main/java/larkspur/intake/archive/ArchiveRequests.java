@@ -2,6 +2,7 @@ package larkspur.intake.archive;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,6 +13,7 @@ import larkspur.events.OrderEvent.HoldRenewed;
 import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.Stamps;
@@ -116,12 +118,19 @@ public final class ArchiveRequests {
             int rows;
             int bytes;
         };
+        List<OrderRef> halfErased = new ArrayList<>();
         BiPredicate<ByteString, OrderRow> visitor = (key, row) -> {
             if (++work.rows > MOST_ROWS || work.bytes > MOST_BYTES) {
                 gathered.setNext(key);
                 return false;
             }
-            if (StoredOrder.isAsOldAs(tx, new OrderRef(key), row, request.getAgeMillis()) && mayLeave(tx, key, row)) {
+            OrderRef order = new OrderRef(key);
+            if (!StoredOrder.isAsOldAs(tx, order, row, request.getAgeMillis()) || !mayLeave(tx, key, row)) {
+                return true;
+            }
+            if (isHalfErased(tx, order, row)) {
+                halfErased.add(order);
+            } else {
                 gathered.addCopies(
                         Copy.newBuilder().setKey(key).setRow(row.toByteString()).setVersion(row.getVersion()));
                 work.bytes += row.getSerializedSize();
@@ -132,11 +141,20 @@ public final class ArchiveRequests {
             tx.scan(Tables.ORDERS, from, to, visitor);
             return gathered;
         });
+        halfErased.forEach(order -> PersonalData.erase(StoredOrder.get(tx, order)));
         Provenance.noteGathered(tx, gathered);
         if (gathered.getNext().isEmpty() && gathered.getCopiesCount() == 0) {
             SweepPlace.noteEnd(tx);
         }
         return gathered;
+    }
+
+    /**
+     * A recovery has found the note of a later order's erasure, and none of this one's. The archive's sweep would erase its copy with no
+     * note and no event, so it is erased here, and leaves with the next sweep.
+     */
+    private static boolean isHalfErased(Transaction tx, OrderRef order, OrderRow row) {
+        return tx.timeline() > 0 && !row.getErased() && ErasureQueue.covers(tx, order);
     }
 
     /** Sealed files of later orders are not read. An order that a wrong clock has dated in the future is due by its key's age, whatever its time. */

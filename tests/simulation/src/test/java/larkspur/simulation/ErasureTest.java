@@ -506,6 +506,30 @@ class ErasureTest {
     }
 
     @Test
+    void anOrderWhoseNoteARestoreHasLostGetsOneBeforeTheArchiveErasesIt() {
+        run(shop -> {
+            Exchange.Builder older = orderWithSecrets(shop, ERASED);
+            older.getPlaceBuilder().setPaymentToken("tok_old").getContentsBuilder().getLinesBuilder(0).setSku("OLD");
+            SeenOrder unnoted = shop.ask(older).getOrders(0);
+            place(shop, ERASED, 1);
+            shop.awaitRest();
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse','match':'tok_old'}]");
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','match':'OLD'}]");
+            assertThat(shop.askOnce(Clients.erasing(ERASED)).getHttpStatus()).isEqualTo(503);
+            shop.restore(copy);
+            assertThat(shop.read(unnoted).getErased()).isFalse();
+
+            archiveAfter(shop, Duration.ofSeconds(2));
+            awaitArchived(shop);
+
+            assertThat(shop.read(unnoted).getErased()).isTrue();
+            shop.restore(copy);
+            assertThat(shop.read(unnoted).getErased()).isTrue();
+        });
+    }
+
+    @Test
     void filesThatArePutBackInPlaceOfTheirReplacementsAreSweptUnasked() {
         run(shop -> {
             archiveOrdersOfBoth(shop, 3);

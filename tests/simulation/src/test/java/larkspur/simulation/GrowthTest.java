@@ -27,6 +27,9 @@ class GrowthTest {
     /** Which batches took whose orders. It grows with customers, up to a bound, and with batches, which have a few orders each here. */
     private static final char PROVENANCE = 'y';
 
+    /** The origin of its index, and the summary of its file. */
+    private static final int ROWS_A_BATCH = 2;
+
     /** The row with the inbox's marks. */
     private static final char INBOX = 'H';
 
@@ -76,7 +79,7 @@ class GrowthTest {
             early.put(SLICES, late.get(SLICES));
             early.put(PROVENANCE, late.get(PROVENANCE));
             assertThat((long) late.get(PROVENANCE))
-                    .isLessThanOrEqualTo(shop.world.plan.shards() + shop.backlog("accepted") + batches(shop));
+                    .isLessThanOrEqualTo(shop.world.plan.shards() + shop.backlog("accepted") + ROWS_A_BATCH * batches(shop));
             assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, ARCHIVED_ORDERS_KEYS);
             assertThat(shop.read(List.of(oldest)).getFirst().getCharge()).isEqualTo("charged");
         });
@@ -106,14 +109,14 @@ class GrowthTest {
     }
 
     @Test
-    void aCustomersArchivedOrdersLeaveOneRowAndOneForEachBatch() {
+    void aCustomersArchivedOrdersLeaveOneRowAndTwoForEachBatch() {
         ArchiveTest.withArchivedOrder((shop, _) -> {
             ArchiveTest.placeOrders(shop, 100);
             ArchiveTest.awaitOrdersOnNodes(shop, 0);
 
             assertThat(batches(shop)).isLessThan(50);
             // The list of the shard's slices shares the table.
-            assertThat(shop.world.fleet.leaders().rows()).containsEntry(PROVENANCE, 2 + (int) batches(shop));
+            assertThat(shop.world.fleet.leaders().rows()).containsEntry(PROVENANCE, 2 + ROWS_A_BATCH * (int) batches(shop));
         });
     }
 
