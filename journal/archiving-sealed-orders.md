@@ -44,6 +44,15 @@ An index names no outdated copy, and no file that a crash has left or that someb
 A sweep still lists every file. It reads one only if the listing shows another version than its summary, or if a customer in its range was erased since. Names are checksums, so a summary stays true through moves, restores and splits.
 A file gets its summary when it is shelved. Those of earlier releases get theirs at their first reading.
 
+A recovery that finds the note of a later order has the sweep erase all of that customer's earlier ones. Seed 9717031 showed such an order change long after it had left the nodes, with no note and no event, since its own erasure had got a 503 and was lost.
+The sweep for old orders now erases it first, in the ordinary way.
+
+## What was measured
+
+One node on one core held a shard of 76 million orders. With a day due and a cold cache, it archived 6,834 orders a second over 30 s, at 102 µs of CPU each, of which 47 were the loop's. After a restart it went on within 4.1 s.
+The loop was still charged 630 bytes of disk reads an order. That may be the kernel reading ahead, which nobody waits for, but I did not find out. Erasing one customer there took 1.0 s until the 202.
+The erasure's reads of the archive could not be told from the scrubber's, so only `ErasureTest.aSweepReadsOnlyTheFiles…` shows that it skips files.
+
 ## What is left
 
 - An export of archived minutes walks the archive's whole index.

@@ -123,7 +123,7 @@ class Cluster:
                     pass
 
     def usage(self) -> Counter[tuple[str, str]]:
-        """Of all nodes, by the first word of each thread's name and by "all": CPU, read calls, and bytes read, from the disk and written."""
+        """Of all nodes, by the first word of each thread's name and by "all": CPU, read calls, and bytes from the disk and written."""
         sums: Counter[tuple[str, str]] = Counter()
         for node in range(len(self.nodes())):
             for task in Path(f"/proc/{self.pid(node)}/task").iterdir():
@@ -136,7 +136,6 @@ class Cluster:
                 for who in (name, "all"):
                     sums[who, "micros"] += nanos // 1000
                     sums[who, "reads"] += int(io["syscr"])
-                    sums[who, "read"] += int(io["rchar"])
                     sums[who, "from_disk"] += int(io["read_bytes"])
                     sums[who, "written"] += int(io["wchar"])
         return sums

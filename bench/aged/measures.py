@@ -133,7 +133,8 @@ def archive(cluster: Cluster, _rate: int, seconds: int) -> Figures:
     place = cluster.folder / "archive"
     place.mkdir(mode=0o700, exist_ok=True)
     age_minutes = int(time.time() // 60) - old_orders.minutes(cluster)[24 * 60][0] // 60_000
-    cluster.run("settings", f"archive={place}", f"archive-after={age_minutes}m", "archive-keeps-copies=true")
+    word = ["archive-keeps-copies=true"] if "archive_keeps_copies" in cluster.ask("/v1/settings") else []
+    cluster.run("settings", f"archive={place}", f"archive-after={age_minutes}m", *word)
 
     def archived() -> int:
         return int(sum(cluster.metric("larkspur_archive_orders_total")))
@@ -156,7 +157,7 @@ def archive(cluster: Cluster, _rate: int, seconds: int) -> Figures:
 
 
 def erase(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
-    """Erases one customer with `erase-within=2m`, and counts what the nodes read and write until the archive has been swept."""
+    """Erases one customer with `erase-within=2m`, and counts what the nodes write until the archive has been swept."""
     logs = [Path(node["log"]) for node in cluster.nodes()]
 
     def sweeps() -> int:
@@ -170,12 +171,7 @@ def erase(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
     wait_for(lambda: sweeps() > earlier)
     spent = cluster.usage() - before
     cluster.run("settings", "erase-within=24h")
-    return {
-        "seconds_until_202": round(answered, 1),
-        "archive_mib": size_of(cluster.folder / "archive") // MIB,
-        "archive_read_mib": spent["archive", "read"] // MIB,
-        "all_written_mib": spent["all", "written"] // MIB,
-    }
+    return {"seconds_until_202": round(answered, 1), "written_mib": spent["all", "written"] // MIB}
 
 
 def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:

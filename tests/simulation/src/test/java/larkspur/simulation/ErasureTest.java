@@ -509,7 +509,11 @@ class ErasureTest {
     void anOrderWhoseNoteARestoreHasLostGetsOneBeforeTheArchiveErasesIt() {
         run(shop -> {
             Exchange.Builder older = orderWithSecrets(shop, ERASED);
-            older.getPlaceBuilder().setPaymentToken("tok_old").getContentsBuilder().getLinesBuilder(0).setSku("OLD");
+            older.getPlaceBuilder()
+                    .setPaymentToken("tok_old")
+                    .getContentsBuilder()
+                    .getLinesBuilder(0)
+                    .setSku("OLD");
             SeenOrder unnoted = shop.ask(older).getOrders(0);
             place(shop, ERASED, 1);
             shop.awaitRest();

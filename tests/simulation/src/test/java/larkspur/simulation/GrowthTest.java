@@ -79,7 +79,8 @@ class GrowthTest {
             early.put(SLICES, late.get(SLICES));
             early.put(PROVENANCE, late.get(PROVENANCE));
             assertThat((long) late.get(PROVENANCE))
-                    .isLessThanOrEqualTo(shop.world.plan.shards() + shop.backlog("accepted") + ROWS_A_BATCH * batches(shop));
+                    .isLessThanOrEqualTo(
+                            shop.world.plan.shards() + shop.backlog("accepted") + ROWS_A_BATCH * batches(shop));
             assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, ARCHIVED_ORDERS_KEYS);
             assertThat(shop.read(List.of(oldest)).getFirst().getCharge()).isEqualTo("charged");
         });
@@ -116,7 +117,8 @@ class GrowthTest {
 
             assertThat(batches(shop)).isLessThan(50);
             // The list of the shard's slices shares the table.
-            assertThat(shop.world.fleet.leaders().rows()).containsEntry(PROVENANCE, 2 + ROWS_A_BATCH * (int) batches(shop));
+            assertThat(shop.world.fleet.leaders().rows())
+                    .containsEntry(PROVENANCE, 2 + ROWS_A_BATCH * (int) batches(shop));
         });
     }
 
