@@ -821,3 +821,12 @@ A second reader read these five entries and the change to `OldStepTest`, and acc
 
 - Two tests of `GrowthTest` allowed one row on the nodes for each batch of the archive, and now allow two. The second is the file's [summary](archiving-sealed-orders.md#the-sweep-for-erased-data), of about 50 bytes for up to 20,000 orders.
   One of the tests still demands the exact number, so no row for each order can hide there.
+**A second reader** found these as strict for an order without `payment`. The simulator answers `action_required` only to an interactive call, which P34 flags for such an order. For a checkout, P34 does not time a rejection that follows a recovery, since a recovery ends every checkout.
+
+### Waits, and one state machine
+
+A second reader found that each allowance applies only to an order with waits. The two in the simulation are wider than needed: any such order may lack an `order.replayed` event, and is left out of the backlog even before its first wait.
+
+- `verify` lets an order with an open wait stay unchanged without a reason, and lets `wait_timed_out` be the reason of a cancellation that nobody asked for. P32 holds both to the wait's terms.
+- The simulation's judge of the backlog limit leaves out orders with waits, since one that is passed returns whatever the limit. Its judge of the feed lets their `replays` exceed their events, since a renewal has no event, and demands each wait's events.
+- `ClusterTest` expects the new count `waiting`. `RulingTest` makes the same rulings through the new classes.

@@ -53,3 +53,9 @@ Time of day would keep `until` exact through an outage of the cluster, but one c
 | A free order passed a wait before payment that nobody had passed | Recovery took every free order past payment, which leaves no record of it. P32 caught it in four of 460 seeds |
 | Timeouts never fired in a shard whose share of the limit was lent out | They take only half of the allowance, which was 0. An idle shard now takes one at a time |
 | The judge waited for timeouts a week ahead | A split leaves each half the other's rows until they are due. The judge now looks only at a shard's own |
+
+## What is left
+
+- A pass can't amend the order (`quantities`, `adjustments`, `ship_to`). The basket is immutable and each step learns it once, so an amendment must travel in the events that start the later steps, and in the pass's note, to outlast a restore.
+- The disk that a waiting order takes, and a burst of millions of timeouts, have not been measured. The default of `waiting-limit` rests on an estimate of a kilobyte.
+- The outside check has waits only in its scenario `waits`, with no restore and no renewal.

@@ -6,7 +6,7 @@ Found by seed 9117672 of release 0.4.0.
 
 **Cause.** Intake's handler threw on the news of the renewal, and the news of the capture overtook it.
 
-**Fix.** If such news is parked or being retried, the capture clears the reference, and that news sets it later.
+**Fix.** If such news is parked, the capture clears the reference, and that news sets it later. While it is being retried, [the capture waits](bug-charge-loses-its-reference.md).
 
 **Test.** `NewPaymentTokenTest.aChargeNeverShowsTheReferenceOfTheHoldThatWasReplaced`.
 

@@ -44,6 +44,13 @@ async def _smoke(trial: Trial) -> None:
     await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all)
 
 
+async def _waits(trial: Trial) -> None:
+    nodes = trial.nodes
+    trial.shoppers.with_waits = True
+    await _be_unreliable(trial)
+    await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all, nodes.freeze)
+
+
 async def _partitions(trial: Trial) -> None:
     nodes = trial.nodes
     await trial.providers.put("settings", {"key_lifetime_s": 1})
@@ -254,5 +261,6 @@ LANES = (
         Scenario("restore", partial(play_restores, marked=True), meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
+        Scenario("waits", _waits, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "D23")),
     ),
 )

@@ -44,6 +44,7 @@ async def settle(
             continue
         backlog = cluster["backlog"]
         busy = any(backlog[name] for name in ("moving", "finishing", "stuck", "dead_letters", "unanswered_shards"))
+        busy = busy or backlog.get("waiting")
         quiet_s = 0 if busy else quiet_s + 1
         if backlog["unanswered_shards"]:
             continue

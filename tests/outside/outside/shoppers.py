@@ -12,6 +12,7 @@ from .record import FINAL, Intent, Recorder, View, total
 
 SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
 RAMP_S = 10  # the nodes start cold
+WAIT_S = 3
 JINXED_TOKEN = "tok_jinxed"
 NAMES = ("Ada Lovelace", "Zoë O'Neill", "山田 太郎", 'Bob "Bobby" \\ Tables', "Ærø 🫖")
 UNDECIDED = (None, "unavailable", "overloaded")
@@ -24,6 +25,7 @@ class Shoppers:
         self.accepted: deque[Intent] = deque(maxlen=1000)
         self.refunds: list[tuple[str, str, str, int | None]] = []  # as `Client.refund` takes them
         self.most_late_s = 0.0
+        self.with_waits = False
         self._client = client
         self._recorder = recorder
         self._seed = seed
@@ -45,7 +47,9 @@ class Shoppers:
                     due += late_s  # a starved client offers less, rather than falling ever further behind
                 if self.closed.is_set():
                     return
-                if number % 80 == 19:
+                if self.with_waits and number % 2 == 0:
+                    tasks.create_task(self._shop_and_wait(number))
+                elif number % 80 == 19:
                     tasks.create_task(self._shop_in_tabs(number))
                 else:
                     tasks.create_task(self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks))
@@ -91,6 +95,18 @@ class Shoppers:
         claims = [{"name": "sale", "quantity": 2, "limit": 3, "until": "2999-01-01T00:00:00Z"}]
         tabs = [self._intent(dice, 2 * number + tab, customer, f"tab-{tab}", claims=claims) for tab in range(2)]
         await asyncio.gather(*map(self._place, tabs))
+
+    async def _shop_and_wait(self, number: int) -> None:
+        """A new customer's order waits before one of its steps. Passes and a cancellation race its timeout."""
+        dice, customer = random.Random(f"{self._seed}/{number}"), f"waiter|{number}"
+        self.customers.add(customer)
+        before, then = dice.choice(("payment", "stock", "shipping", "confirm")), dice.choice(("pass", "cancel"))
+        waits = [{"name": "review", "before": before, "timeout": f"{WAIT_S}s", "then": then}]
+        if view := await self._place(self._intent(dice, 2 * number, customer, "only", waits=waits)):
+            await self._pause(dice.uniform(0, 1.5 * WAIT_S))
+            passes = (self._client.pass_wait(customer, view.id, "review") for _ in range(dice.randrange(3)))
+            await asyncio.gather(*passes, *([self._client.cancel(customer, view.id)] if dice.random() < 0.2 else []))
+            await self._follow(view)
 
     async def await_refunds(self, limit_s: float) -> None:
         """The cluster's counts don't show a pending refund, so this reads the orders that may have one."""

@@ -25,6 +25,7 @@ DOCUMENTED = {
     "replay": {(202, None)},
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
+    "pass": {(202, None), (409, "wait_closed")},
     "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large")},
     "ship": {(202, None), (409, "not_confirmed")},
     "erase": {(202, None), (409, "not_erasable")},

@@ -138,6 +138,27 @@ class NewPaymentTokenTest {
         assertThat(bench.read(order).getPaymentReference()).isEqualTo("new");
     }
 
+    @Test
+    void aChargeKeepsItsReferenceWhileManyOtherEventsWaitForARetry() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setReceipt("old"));
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("no_hold");
+        bench.ask(replay(order, "tok_new"));
+        bench.payment.answer("nothing");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setReceipt("new"));
+
+        bench.intake.saysRetryingInError = true;
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getPaymentReference()).isEqualTo("new");
+
+        bench.intake.saysRetryingInError = false;
+        bench.intake.hear(bench.intake.deferred.remove());
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+        assertThat(bench.read(order).getPaymentReference()).isEqualTo("new");
+    }
+
     private Order refuseCapture() {
         Order order = bench.place("key");
         bench.payment.answer("authorized");

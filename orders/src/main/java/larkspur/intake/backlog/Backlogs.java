@@ -53,7 +53,7 @@ public final class Backlogs {
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
 
-    /** A waiting order takes about a kilobyte on each of its three nodes. */
+    /** It allows for a kilobyte for each waiting order on each of its three nodes. */
     public static final long DEFAULT_WAITING_LIMIT = 20_000_000;
 
     public final LimitAudit audit;

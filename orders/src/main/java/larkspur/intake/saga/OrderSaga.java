@@ -2,6 +2,7 @@ package larkspur.intake.saga;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -112,7 +113,7 @@ public final class OrderSaga {
         on(PaymentWaived.class, (order, _) -> advance(order, new Fact.Reached(Step.STOCK)));
         on(StockReserved.class, OrderSaga::reserved);
         reactions.on(ShipmentBooked.class, Bookings::booked);
-        on(PaymentCaptured.class, (order, _) -> captured(order));
+        reactions.on(PaymentCaptured.class, (work, _) -> captured(work));
         on(DispatchAnswered.class, Dispatches::answered);
 
         on(PaymentDeclined.class, PaymentWaits::declined);
@@ -259,22 +260,24 @@ public final class OrderSaga {
         }
     }
 
-    private static void captured(StoredOrder order) {
-        OrderState state = order.state();
-        if (state.replays.count() > 0 && History.has(state, Step.DONE, Outcome.REPLAYED) && hasMissedRenewal(order)) {
-            order.changeUnseen(next -> next.paymentReference = "");
+    /** If the event of a new hold has failed, the order still has the reference of the hold before it, which a charge must not show. */
+    private static void captured(OrderWork work) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (order.state().replays.count() > 0 && History.has(order.state(), Step.DONE, Outcome.REPLAYED)) {
+            int renewed = Events.typeOf(HoldRenewed.class);
+            // A yes may be in error, so nothing lasting may follow from it.
+            if (work.tx().isRetrying(order.subject().key(), Set.of(renewed))) {
+                work.tx().defer(Objects.requireNonNull(work.cause()));
+                return;
+            }
+            if (work.tx().parked(order.subject().key()).stream().anyMatch(event -> event.getType() == renewed)) {
+                order.changeUnseen(next -> next.paymentReference = "");
+            }
         }
         // The event of a refusal may have crossed the replay that sent the call again.
         DeadLetters.removeIf(
                 order, letter -> letter.getStep() == Step.PAYMENT && letter.getReason() == Reason.PROVIDER_REFUSED);
         advance(order, new Fact.Captured());
-    }
-
-    /** Whether the event of a new hold has failed, so that the order still has the reference of the hold before it. */
-    private static boolean hasMissedRenewal(StoredOrder order) {
-        int renewed = Events.typeOf(HoldRenewed.class);
-        return order.tx().parked(order.subject().key()).stream().anyMatch(event -> event.getType() == renewed)
-                || order.tx().isRetrying(order.subject().key(), Set.of(renewed));
     }
 
     private static void delayed(StoredOrder order, StepDelayed delay) {

@@ -36,8 +36,9 @@ final class RetryIndex {
     /** It may say yes in error, as it does until all rows are read, but never no. */
     boolean mayHave(ByteString subject, Set<Integer> types) {
         if (!asked) {
+            // In a request the read may throw until its page is cached, and the next question must then read again.
+            readPage();
             asked = true;
-            readOn();
         }
         return unread != null
                 || (!counts.isEmpty() && types.stream().anyMatch(type -> counts.containsKey(hashOf(subject, type))));
@@ -45,8 +46,15 @@ final class RetryIndex {
 
     /** Returns whether rows are left to read. */
     boolean readOn() {
-        if (!asked || unread == null) {
-            return false;
+        if (asked) {
+            readPage();
+        }
+        return asked && unread != null;
+    }
+
+    private void readPage() {
+        if (unread == null) {
+            return;
         }
         int[] bytes = {0};
         table.scan(rows, ByteString.EMPTY, unread, (key, failed) -> {
@@ -58,7 +66,6 @@ final class RetryIndex {
         if (bytes[0] < BYTES_AT_A_TIME) {
             unread = null;
         }
-        return unread != null;
     }
 
     void added(ByteString key, Envelope event) {
