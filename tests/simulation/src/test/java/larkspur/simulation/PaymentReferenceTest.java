@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,13 @@ import org.junit.jupiter.api.Test;
 class PaymentReferenceTest {
     @Test
     void anOrderThatFinishesWhileTheNewsOfItsHoldWaitsForARetryHasItsReferenceAfterARestore() {
+        // Retries come at random times, so only some lengths of the outage let the order finish first.
+        assertThat(IntStream.range(15, 40).anyMatch(PaymentReferenceTest::restoresAnOrderWithoutItsReference))
+                .isTrue();
+    }
+
+    private static boolean restoresAnOrderWithoutItsReference(int outageSeconds) {
+        AtomicBoolean lacked = new AtomicBoolean();
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 1), Plant.NONE, shop -> {
             shop.world.objectStores.neverStall();
             ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofMillis(1)));
@@ -20,20 +29,21 @@ class PaymentReferenceTest {
                     .getOrders(0);
             shop.world.fleet.poison().set("intake", 1);
             shop.fail("refuse reserve");
-            shop.idle(35);
+            shop.idle(outageSeconds);
             shop.world.fleet.poison().set("intake", 0);
             shop.heal();
             shop.await(
                     Clients.pathOf(order),
                     read -> read.path("charge").asString().equals("charged"));
             shop.idle(5);
-            assertThat(shop.read(order).getPaymentReference()).isEmpty();
+            lacked.set(shop.read(order).getPaymentReference().isEmpty());
 
             shop.restore(shop.world.backups.take());
             shop.awaitRest();
 
             assertThat(shop.read(order).getPaymentReference()).isNotEmpty();
         });
+        return lacked.get();
     }
 
     @Test
