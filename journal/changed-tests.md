@@ -831,3 +831,5 @@ A second reader found that each allowance applies only to an order with waits. T
 - The simulation's judge of the backlog limit leaves out orders with waits, since one that is passed returns whatever the limit. Its judge of the feed lets their `replays` exceed their events, since a renewal has no event, and demands each wait's events.
 - `PaymentReferenceTest` needs an order that finishes before a retry, and the retries' random times had moved. It now tries outages of 15 to 39 s until one gives that, fails if none does, and asserts the same after each restore.
 - `ClusterTest` expects the new count `waiting`. `RulingTest` makes the same rulings through the new classes.
+- `ProviderHealthTest` failed for a slow `resume`, since its shop never made that call. One of its orders in six now meets a challenge.
+- `EarlierReleasesIT` still compares refunds exactly, and expects null in their four new fields.

@@ -185,6 +185,15 @@ test("a stuck order's timeline says who replayed it in bulk and who cancelled it
   }
 });
 
+test("staff see that a payment waits for its shopper, and are not offered to pass that", async () => {
+  const placed = await cluster.place("di", { payment_token: "tok_challenge", payment: { interactive: true } });
+  const page = await consoleOf("fay", "read pass:payment", `orders/di/${placed.id}`);
+  await sees(page, "Waits for the shopper or the bank to confirm the payment");
+  assert.equal(await button(page, "Pass payment…").count(), 0);
+  await send("POST", `${pathOf(placed)}/cancel`, cluster.file.storefront_key);
+  await sees(page, "Closed");
+});
+
 test("an analyst finds an order that waits for her, and can pass only her own wait, whose author the shopper does not see", async () => {
   // biome-ignore lint/suspicious/noThenProperty: the API names this field
   const terms = (name, before, timeout) => ({ name, before, timeout, then: "pass" });

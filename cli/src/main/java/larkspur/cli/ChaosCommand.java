@@ -195,7 +195,7 @@ final class ChaosCommand implements Callable<Integer> {
                 "the first order",
                 () -> !load.isAlive()
                         || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
-        out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
+        out.printf("Offering %,d orders a second of `%s`.%n%n", rate, workload);
         injector.awaitRest();
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));
         for (ScheduledFault blow : schedule) {

@@ -192,7 +192,7 @@ function checkoutForm() {
     <div class="fields">
       <label class="field"><span>Name</span><input name="name" .value=${form.name} required maxlength="100" autocomplete="off"></label>
       <label class="field"><span>Card</span>
-        <select name="card">${option("card", "good", "One that works")}${option("card", "declined", "One that is declined")}${option("card", "challenged", "One that needs 3-D Secure")}</select></label>
+        <select name="card">${option("card", "good", "One that works")}${option("card", "declined", "One that is declined")}${option("card", "challenged", "With 3-D Secure")}</select></label>
       <label class="field"><span>Address</span>
         <select name="address">${option("address", "home", "1 High Street")}${option("address", "nowhere", "Out of reach")}</select></label>
     </div>

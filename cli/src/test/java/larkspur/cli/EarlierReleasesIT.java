@@ -221,6 +221,12 @@ class EarlierReleasesIT {
                 expected.put("replays", kept.path("replays").asInt() + 1);
             }
         }
+        // A refund of an earlier release has no value for the fields that came later.
+        for (JsonNode refund : expected.path("refunds")) {
+            Stream.of("requested_at", "settled_at", "provider_reference", "reason")
+                    .filter(field -> !refund.has(field))
+                    .forEach(((ObjectNode) refund)::putNull);
+        }
         for (String field : open ? FIXED : kept.propertyNames()) {
             assertThat(seen.path(field)).as("%s of %s", field, kept).isEqualTo(expected.path(field));
         }

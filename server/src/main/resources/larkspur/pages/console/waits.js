@@ -8,7 +8,19 @@ import { confirm } from "./confirm.js";
 import { author, section, table } from "./parts.js";
 import { api, may } from "./session.js";
 
+/** Only the shopper or the bank can end the wait that payment opens. */
+function standingOfPayment({ state, needs, until, by }) {
+  const need = needs === "action" ? "the shopper or the bank to confirm the payment" : "another card";
+  if (state === "open") {
+    return `Waits for ${need} until ${moment(until)}`;
+  }
+  return by === "timeout" ? `Ran out of time while it waited for ${need}` : label(state);
+}
+
 function standing(wait) {
+  if (wait.needs) {
+    return standingOfPayment(wait);
+  }
   const ending = wait.then === "pass" ? "passes by itself" : "cancels the order";
   switch (wait.state) {
     case "ahead":
@@ -44,7 +56,7 @@ export function waits(order) {
     return "";
   }
   const mayPass = (wait) =>
-    ["ahead", "open"].includes(wait.state) && !awaits(order, "cancellation") && may(`pass:${wait.name}`);
+    ["ahead", "open"].includes(wait.state) && !wait.needs && !awaits(order, "cancellation") && may(`pass:${wait.name}`);
   const rows = table(order.waits, (wait) => wait.name, {
     Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
     State: (wait) =>

@@ -164,6 +164,12 @@ final class Watch {
             contents.getLinesBuilder(0).setSku(Providers.SCARCE_SKU);
         } else if (kind == 2) {
             contents.getShipToBuilder().setPostalCode("00000");
+        } else if (kind >= 6 && orders % 3 != 0) {
+            order.getPlaceBuilder()
+                    .setPaymentToken("tok_challenge_pass_" + orders)
+                    .getCheckoutBuilder()
+                    .setTries(1)
+                    .setTimeoutMillis(5000);
         }
         world.clients.shop(order, answer -> answer.getOrdersList().forEach(placed -> follow(placed, kind)));
     }
@@ -176,6 +182,8 @@ final class Watch {
             if (refundable.size() > 4) {
                 world.clients.shop(Clients.refunding(refundable.remove(), "refund", 0), _ -> {});
             }
+        } else if (kind >= 6) {
+            world.clients.shop(Checkouts.waking(order), _ -> {});
         }
     }
 }
