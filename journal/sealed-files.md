@@ -119,8 +119,9 @@ One pinned node with 12 million orders took 700 orders/s of `flash`, while its f
 - `SealedFilesTest` compares every kind of read with a model, through late changes, erasures and deleted ranges, and requires a follower that checkpoints and purges at other times to end with the same files.
   It also cuts the power, fails a call and fills the disk at each step of a gathering.
 - `SealedReplicasTest` has a group of three with lost disks, damaged files and a node that is given away in its absence. `SealingIT` has real nodes.
-- Seeds of 32 billion seal every few orders, beside all the other faults but flipped bits. Of the first 175, none failed. In 115 of them the files were compared at the end: the replicas of 163 stores had the same, and those of 4 did not.
-  I did not look into those four. A replica may not have pruned yet, or may have had no room for a cut.
+- Seeds of 32 billion seal every few orders, beside all the other faults but flipped bits. Of 275, none failed. In 215 of them the files were compared at the end: the replicas of 322 stores had the same, and those of 27 did not.
+  I looked at the counts of files in ten of the 27. In most, the replica with more sealed files also had more unmerged ones, which fits one that has not pruned yet. I did not wait for a purge to see them become alike,
+  and don't know why 23 of the 27 came from the last 100 seeds. A check that purges and then compares would settle both.
 
 ## What I nearly got wrong
 
