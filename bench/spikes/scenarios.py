@@ -34,11 +34,11 @@ SCENARIOS = {
     "polls": Scenario(
         "Each order is read 30 times.",
         "0:rate=1000 5:rate=4000 35:end",
-        load_cores=5,
+        load_cores=4,
         reads_per_order=30),
     "nginx": Scenario(
         "The load goes through nginx, with TLS and no routing map, and all nodes stall for a second.",
         "0:rate=1000 8:rate=3000 22:freeze=0,1,2 23:thaw=0,1,2 38:end",
-        load_cores=5,
+        load_cores=4,
         nginx=True),
 }
