@@ -833,3 +833,4 @@ A second reader found that each allowance applies only to an order with waits. T
 - `ClusterTest` expects the new count `waiting`. `RulingTest` makes the same rulings through the new classes.
 - `ProviderHealthTest` failed for a slow `resume`, since its shop never made that call. One of its orders in six now meets a challenge.
 - `EarlierReleasesIT` still compares refunds exactly, and expects null in their four new fields.
+- `GrowthTest.withAnArchiveKeysFollowTheirOrdersAWindowLater` runs on the real engine, with the same times and assertions. `MemoryEngine` misses every eighth read and keeps nothing that was fetched. Since the sweep reads off the loop, each of its steps there uses up all 128 fetches, which takes 300 ms. So the archive is slower in most simulations than it is on a node. A stand-in that keeps what it fetched would be the better cure.

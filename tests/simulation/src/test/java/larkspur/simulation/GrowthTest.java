@@ -6,7 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import larkspur.load.v1.Exchange;
+import larkspur.replication.Machine;
+import larkspur.storage.Merges;
+import larkspur.storage.SortedEngine;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +37,15 @@ class GrowthTest {
     /** The row with the inbox's marks. */
     private static final char INBOX = 'H';
 
+    /** The stand-in keeps nothing that was fetched, so each step of the archive's sweep would take it all its 128 fetches, or 300 ms. */
+    private static final Plant REAL_ENGINE = new Plant() {
+        @Override
+        public Machine machine(Machine machine) {
+            Executor thread = machine.threads().apply("merges");
+            return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, _ -> false)));
+        }
+    };
+
     @Test
     void withNoArchiveOnlyOrdersAndTheirKeysGrow() {
         Shop.run(shop -> {
@@ -56,7 +69,7 @@ class GrowthTest {
 
     @Test
     void withAnArchiveKeysFollowTheirOrdersAWindowLater() {
-        Shop.run(shop -> {
+        Shop.run(3, Map.of(), REAL_ENGINE, shop -> {
             shop.world.objectStores.neverStall();
             shop.world.objectStores.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
             Exchange oldest = start(shop);
