@@ -78,6 +78,9 @@ The neighbours' noise outweighs any effect of the count, so this shows only that
 | `zone` | 6 of 2 | 200 a second, 99 s | 1,629 of 18,332 | 18 s | Passed |
 | `zone` | 6 of 1 | 100 a second, 99 s | 0 of 9,169 | 3.8 s | Passed |
 | `brief` | 4 of 1 | 200 a second, 63 s | 0 of 12,072 | 210 ms | Passed |
+| `outage` | 3 of 1 | 200 a second, 50 s | 0 of 9,578 | 126 ms | Passed |
+| `peak` | 3 of 2 | 100 a second, 39 s | 0 of 3,169 | 1.6 s | Passed |
 
 The first run's processes wanted more than the three cores, and its accepts took seconds from the start, before the zone was frozen. I did not show that this was the only cause.
 In both runs of `zone` the groups got stand-ins, no node was lost, and no snapshot was fetched.
+I saw the backup begin, and did not check that any order reached the archive.

@@ -56,3 +56,12 @@ One machine is never a zone that is down, whatever its size, since a single mach
 Every group had a stand-in by then. The longest stall of a shard was 5.4 s, which ended before the zone was back. No snapshot was fetched, and `verify` passed.
 
 A first run with `--nodes 8 --machines 4` showed a stall of only 1.6 s, and proved nothing about stand-ins. Its lost zone was one machine, which had been rebuilt after `chaos`'s 8 s.
+
+## An open seed
+
+Seed 9727238 never comes to rest at commit 5fd83984. Founder 0 is destroyed, and node 3 becomes the stand-in of every group. Founder 1 leads the directory, and is destroyed in the instant in which its map shows the last of those changes.
+The simulated operator starts both on empty folders, and no group gets a leader again. The run stopped before its orders were judged.
+
+Five groups had first added the stand-in beside three voters, and removed node 0 two seconds later. At the end, node 0 still takes the earlier membership for the committed one in at least one of them.
+My guess, not checked, is that the surviving maps lack the removal, so that nodes 0 and 1 hold each other in `Inquiry`. `IdentityTest` has that case for a repair, which removes and adds in one step.
+The simulation also counts a lost disk as made good once the groups have left its node, which with a stand-in is before any copy exists. So this is a second lost disk before the first is rebuilt, where the manual allows a wait for an operator.
