@@ -834,3 +834,14 @@ A second reader found that each allowance applies only to an order with waits. T
 - `ProviderHealthTest` failed for a slow `resume`, since its shop never made that call. One of its orders in six now meets a challenge.
 - `EarlierReleasesIT` still compares refunds exactly, and expects null in their four new fields.
 - `GrowthTest.withAnArchiveKeysFollowTheirOrdersAWindowLater` runs on the real engine, with the same times and assertions. `MemoryEngine` misses every eighth read and keeps nothing that was fetched. Since the sweep reads off the loop, each of its steps there uses up all 128 fetches, which takes 300 ms. So the archive is slower in most simulations than it is on a node. A stand-in that keeps what it fetched would be the better cure.
+
+### A second reading of four of these
+
+A model that wrote none of them compared these with their earlier forms.
+
+| Test | Verdict |
+|---|---|
+| `PlacingTest` | As strict. It pins the new range at both ends, and asks for one more field |
+| `CrowdTest` | The assertion is the one that was expected to fail. It passes because the answers say more, not because more orders are accepted, so K49 and K50 stay open |
+| `PaymentReferenceTest` | As strict. The search is only for the precondition, and every try must pass the final assertion |
+| `GrowthTest` | The count of rows is still exact. The move to the real engine keeps the times, but it leaves the archive's sweep slow in every other simulation, which is still to be mended |
