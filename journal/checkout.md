@@ -48,6 +48,7 @@ A copy from before the new card still has the old token, and a renewal would hav
 - 310 seeds with challenges and other cards passed, 265 of them with waits too.
 - `StripeAdapterIT` takes six guests through a failed challenge, a payment that is processing, a cancellation, a restart of everything and a restore, on real processes beside the fake.
 - With the patch below, `chaos --workload checkout --rate 60 --seed 1`, with five faults on three cores, held for 2,287 challenged orders of 7,645. Accepts stalled for 37 s after all nodes were killed, on cores that the nodes shared with the load and an idle second cluster.
+- With the same patch, one run of the outside scenario `waits` held, D24 included. The patch came too late to land, and its Python has not been linted or given doctored records.
 - What an order without `payment` pays for this was not measured. By reading, it is a test of an absent field at each change.
 
 ## Not built
