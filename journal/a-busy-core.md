@@ -69,9 +69,33 @@ The garbage is spread thin: 12 KB of arrays, 1 KB each for copies of an order's 
 Code that runs once a tick needs about a minute to reach the usual thresholds, however idle the compiler is. Neither gain is on by default. In the first failed climb the two together had the compilers take 1.3 cores after 40 s, against 0.5.
 They have not been tried with the JVM's ahead-of-time cache, under which the optimizing compiler gives way to the loop.
 
+## Against release 0.5.0
+
+`bench/cost --warm 42 --window 12 --compiler-cores 3-31 --node-options=-XX:CICompilerCount=3` ran c145361c and d2e8a168 in turn, one cluster at a time, with the later commit's load and no ahead-of-time cache.
+The first pair was verified, and passed. The other two went on with `--step 9 --climb 10000,12500,15000,17500`, and were not verified. Release 0.5.0's second run outlasted our limit of 140 s, and gave no figures.
+
+| | c145361c | d2e8a168 |
+|---|---|---|
+| CPU an order at 6,250, in µs | 222.0, none, 215.0 | 238.0, 218.3, 202.6 |
+| Of which on the loops | 153.2, none, 153.1 | 169.2, 164.2, 147.0 |
+| Of which in the compilers | 41.3, none, 42.1 | 49.9, 34.7, 35.8 |
+| Accept p99 at 6,250, in ms | 26.1, none, 22.8 | 26.1, 23.8, 22.1 |
+| Accept p99 at 10,000 | 23.0 | 29.8, 30.7 |
+| At 12,500 | 41.0 | 148.5, 46.3 |
+| At 15,000 | 71.7 | 93.2, 67.6 |
+| At 17,500 | 70.1 | 169.0, 141.3 |
+| The nodes' cores at 15,000 | 2.07 | 2.36, 2.41 |
+| Median pause at 15,000, in ms | 18 | 29, 19 |
+
+So at 6,250 the two cost the same within the noise, though the later one has the dispatch. **At higher rates the later one is worse.** It takes about a sixth more CPU, and held 10,000 and 12,500 where the control held 12,500.
+The fifth call and ticks that stay short would both add to that, and these runs can't tell them apart. **No run of this tree has shown that the shorter ticks or the time slices gain anything.**
+Every order was accepted, and the simulators' busiest thread took at most 0.57 of a core. The nodes were not yet warm, and the steps were 7 s of measurement and no whole minute, so the microseconds are not comparable with [those of longer runs](cost-of-the-fixes.md).
+
+On lone nodes side by side at 870 orders a second, the loop took 163 to 166 µs an order for release 0.5.0, 176 to 181 for 9d097223, and 185 to 190 for 35ea302f. At 1,920 a second the last two were equal.
+
 ## Where to go on
 
-1. Climb on one cluster at a time, and look at the simulators' busiest threads and the disk's waits in the step at which settling fails.
+1. Climb by whole minutes on warm nodes, one cluster at a time, with the old rule for ticks beside the new one. Take the new one back if it gains nothing.
 2. Try full inlining and lower thresholds with the cache, on cold nodes too.
 3. Give a slot one array for its key, basket and token, and merge the three callbacks of a call. That would remove about a third of an open order's objects.
 4. Not timed at all: `plain` against PostgreSQL and Kafka, `flash` with TLS, a backup and an archive together, and the other things that users call.
