@@ -38,3 +38,9 @@ The order keeps the warehouse's text in the field of the decline code, since no 
 ## Not built
 
 - `on_shortage` and `partly_reserved`, by which a shopper takes what is in stock. They need the amendment of a pass, and a `book` that frees the rest of a reservation.
+
+## A restored wish kept its own amount
+
+Refunds now have a reason, metadata and times that no call spells, so a verdict updates the stored refund in place of replacing it. The first version kept the stored amount too.
+In seed 9730232 a wish for the rest, 8,503, lay uncommitted on a disk that was copied. The cluster then paid another refund, and the same key's repeat, which was now for 7,312. A restore brought the first wish back, and it read as refunded with 8,503.
+Nothing was paid twice, but the order showed a wrong amount. A call's amount now always counts.

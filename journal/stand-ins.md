@@ -65,3 +65,5 @@ The simulated operator starts both on empty folders, and no group gets a leader 
 Five groups had first added the stand-in beside three voters, and removed node 0 two seconds later. At the end, node 0 still takes the earlier membership for the committed one in at least one of them.
 My guess, not checked, is that the surviving maps lack the removal, so that nodes 0 and 1 hold each other in `Inquiry`. `IdentityTest` has that case for a repair, which removes and adds in one step.
 The simulation also counts a lost disk as made good once the groups have left its node, which with a stand-in is before any copy exists. So this is a second lost disk before the first is rebuilt, where the manual allows a wait for an operator.
+
+Seed 9730687 does the same at 08bf21ac. Founder 2 is destroyed, the directory goes on with voters 0 and 1 and a learner, and founder 1 is destroyed twelve seconds later. Both start on empty folders, and the directory never gets a leader again.

@@ -80,13 +80,13 @@ public final class RefundKeys {
         return refund.build();
     }
 
-    /** A refund with what a later call has shown of it. */
+    /** A refund with what a later call has shown of it. The call's amount counts, since another history may have had less left to refund. */
     public static Refund updated(Refund known, Refund later) {
-        Refund.Builder refund = known.toBuilder().setStatus(later.getStatus()).setParkedKey(later.getParkedKey());
+        Refund.Builder refund = known.toBuilder().setStatus(later.getStatus()).setParkedKey(later.getParkedKey()).setAmount(later.getAmount()).setRest(later.getRest());
         if (known.getStatus() != later.getStatus()) {
             refund.setSettledAt(later.getSettledAt());
         }
-        if (known.getRequestedAt() == 0) {
+        if (known.getRequestedAt() == 0 || (known.getAmount() != later.getAmount() && later.getRequestedAt() != 0)) {
             refund.setRequestedAt(later.getRequestedAt()).clearLines().addAllLines(later.getLinesList());
         }
         return known.getProviderReference().isEmpty()
