@@ -53,7 +53,7 @@ A copy from before the new card still has the old token, and a renewal would hav
 
 ## Not built
 
-- Neither `load` nor the outside check has challenges, and no fleet has met one. Start with [this patch](../experiments/unfinished/challenges-in-load-and-outside.patch), which adds the workload `checkout` and the promise D24 of the scenario `waits`. It lets the outside judge take an unanswered challenge as a reason for `payment_declined`, which needs a second reader.
+- Neither `load` nor the outside check has challenges, and no fleet has met one. Start with this patch (`experiments/unfinished/challenges-in-load-and-outside.patch`), which adds the workload `checkout` and the promise D24 of the scenario `waits`. It lets the outside judge take an unanswered challenge as a reason for `payment_declined`, which needs a second reader.
   For the other scenarios that judge must learn that such an order is neither moving nor stuck during an outage, and that a restore rejects it.
 - A renewal opens no wait, since no shopper is there. The contract left that open.
 - Bank transfers, which move money without a hold.

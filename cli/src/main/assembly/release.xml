@@ -48,7 +48,6 @@
         <!-- The manual and the journal link to these. -->
         <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>
-        <include>experiments/unfinished/*</include>
         <include>orders/src/main/java/larkspur/intake/orders/Lifecycle.java</include>
         <include>orders/src/main/java/larkspur/intake/saga/OrderSaga.java</include>
         <include>orders/src/main/java/larkspur/intake/storefront/Storefront.java</include>

@@ -82,7 +82,11 @@ public final class RefundKeys {
 
     /** A refund with what a later call has shown of it. The call's amount counts, since another history may have had less left to refund. */
     public static Refund updated(Refund known, Refund later) {
-        Refund.Builder refund = known.toBuilder().setStatus(later.getStatus()).setParkedKey(later.getParkedKey()).setAmount(later.getAmount()).setRest(later.getRest());
+        Refund.Builder refund = known.toBuilder()
+                .setStatus(later.getStatus())
+                .setParkedKey(later.getParkedKey())
+                .setAmount(later.getAmount())
+                .setRest(later.getRest());
         if (known.getStatus() != later.getStatus()) {
             refund.setSettledAt(later.getSettledAt());
         }
