@@ -3,7 +3,11 @@ package larkspur.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.client.IdempotencyKeys;
@@ -30,14 +35,16 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Totals;
 import larkspur.node.SealedTables;
 import larkspur.platform.Buckets;
+import larkspur.platform.ShardMap;
+import larkspur.platform.ShardRange;
 import larkspur.spi.SealedTable;
 
 /**
- * Puts a week of finished orders under the rows of a stopped cluster on one machine, which has never split a shard. They are copies of
- * the cluster's own orders, with new times and keys, and belong to the load's customers. Replicas share them as hard links.
+ * Puts a week of finished orders under the rows of stopped nodes. They are copies of some model orders, with new times and keys, and belong
+ * to the load's customers. The files depend only on the arguments, so every machine of a cluster can fill its own folders.
  *
- * <p>Arguments: the data folders with commas between, the number of orders, the number of customers, "sealed" or "unsealed", and a
- * folder for what the checks expect. Unsealed files are those that release 0.5.0 writes.
+ * <p>`models FOLDERS FILE` saves the finished orders of some data folders as models. `fill FOLDERS FILE` writes the week, as the system
+ * properties `age.*` describe it. FOLDERS has commas between. Replicas among them share their files as hard links.
  */
 public final class Age {
     private static final int KEYS = tableOf('k');
@@ -53,7 +60,11 @@ public final class Age {
 
     private record Template(byte[] lines, byte[] address, byte[] rest, long total, String status, String sku) {}
 
-    private record Replica(Path root, FileDisk disk, String folder, FileSet files) {}
+    private record Replica(Path root, FileDisk disk, String folder, FileSet files) {
+        int shard() {
+            return Integer.parseInt(folder.replaceAll("\\D", ""));
+        }
+    }
 
     private record Customer(int number, String name, byte[] prefix) {}
 
@@ -65,39 +76,55 @@ public final class Age {
     private final List<Template> templates = new ArrayList<>();
     private final AtomicLongArray ordersByMinute = new AtomicLongArray(MINUTES);
     private final AtomicLongArray totalByMinute = new AtomicLongArray(MINUTES);
-    private final double ordersAMinute;
-    private final int customers;
+    private final int customers = Integer.getInteger("age.customers");
+    private final double ordersAMinute = (double) Long.getLong("age.orders") / customers / MINUTES;
+    private final long firstMillis = (Long.getLong("age.untilMillis") / MINUTE - 1 - MINUTES) * MINUTE;
     private final PrintWriter sample;
-    private long firstMillis = Long.MAX_VALUE;
 
-    private Age(long orders, int customers, PrintWriter sample) {
-        this.ordersAMinute = (double) orders / customers / MINUTES;
-        this.customers = customers;
+    private Age(Path models, PrintWriter sample) throws IOException {
         this.sample = sample;
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(models))) {
+            for (OrderRow row; (row = OrderRow.parseDelimitedFrom(in)) != null; ) {
+                templates.add(templateOf(row));
+            }
+        }
     }
 
     public static void main(String[] args) throws IOException {
-        List<Replica> replicas = Stream.of(args[0].split(","))
+        List<Replica> replicas = Stream.of(args[1].split(","))
                 .map(Path::of)
                 .flatMap(Age::replicasIn)
                 .toList();
-        int shards = (int) replicas.stream().map(Replica::folder).distinct().count();
-        try (PrintWriter sample = new PrintWriter(Path.of(args[4], "orders.txt").toFile(), UTF_8);
-                PrintWriter minutes =
-                        new PrintWriter(Path.of(args[4], "minutes.txt").toFile(), UTF_8)) {
-            Age age = new Age(Long.parseLong(args[1]), Integer.parseInt(args[2]), sample);
-            age.readTemplates(replicas);
-            for (int shard = 0; shard < shards; shard++) {
-                String folder = "stores/orders-" + shard + "/rows";
-                age.fill(
-                        replicas.stream().filter(it -> it.folder.equals(folder)).toList(),
-                        age.customersOf(shard, shards),
-                        args[3].equals("sealed"));
-            }
+        if (args[0].equals("models")) {
+            saveModels(replicas, Path.of(args[2]));
+            return;
+        }
+        Path notes = Path.of(System.getProperty("age.notes"));
+        try (PrintWriter sample = new PrintWriter(notes.resolve("orders.txt").toFile(), UTF_8);
+                PrintWriter minutes = new PrintWriter(notes.resolve("minutes.txt").toFile(), UTF_8)) {
+            Age age = new Age(Path.of(args[2]), sample);
+            age.fill(replicas);
             for (int minute = 0; minute < MINUTES; minute++) {
                 minutes.println(age.firstMillis + minute * MINUTE + " " + age.ordersByMinute.get(minute) + " "
                         + age.totalByMinute.get(minute));
             }
+        }
+    }
+
+    private void fill(List<Replica> replicas) throws IOException {
+        ShardMap map = new ShardMap(Integer.getInteger("age.founded"), Integer.getInteger("age.shards"));
+        int[] buckets = IntStream.rangeClosed(0, customers)
+                .parallel()
+                .map(number -> Buckets.of("customer-" + number))
+                .toArray();
+        for (Replica replica : replicas) {
+            if (replica.shard() >= map.count() || !replica.files.sealed().all.isEmpty()) {
+                throw new IOException(replica.root.resolve(replica.folder)
+                        + " has sealed files already, or the cluster has more shards than were given");
+            }
+        }
+        for (List<Replica> alike : replicas.stream().collect(Collectors.groupingBy(Replica::shard)).values()) {
+            fill(alike, customersOf(map.rangeOf(alike.getFirst().shard()), buckets), !Boolean.getBoolean("age.unsealed"));
         }
     }
 
@@ -118,19 +145,19 @@ public final class Age {
                                 disk, CACHE, folder, Manifest.read(disk, folder).orElseThrow())));
     }
 
-    /** Also has the week end a minute before the cluster's own first order. */
-    private void readTemplates(List<Replica> replicas) throws IOException {
+    private static void saveModels(List<Replica> replicas, Path file) throws IOException {
         Key from = Key.startOf(ORDERS);
         SealedTable rules = SEALING.tables().get(ORDERS);
-        for (Replica replica : replicas) {
-            try (MergedFiles rows =
-                    new MergedFiles(replica.files.files(), from, Key.startOf(ORDERS + 1), new BlockPool())) {
-                for (boolean more = rows.seek(from); more; more = rows.next()) {
-                    SealedTable.Facts facts =
-                            rules.examine(rows.row().keyInTable(), rows.row().value());
-                    if (facts.finished() && templates.size() < MOST_TEMPLATES) {
-                        templates.add(templateOf(OrderRow.parseFrom(rows.row().value())));
-                        firstMillis = Math.min(firstMillis, (facts.earliestMillis() / MINUTE - 1 - MINUTES) * MINUTE);
+        int saved = 0;
+        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
+            for (Replica replica : replicas) {
+                try (MergedFiles rows =
+                        new MergedFiles(replica.files.files(), from, Key.startOf(ORDERS + 1), new BlockPool())) {
+                    for (boolean more = rows.seek(from); more && saved < MOST_TEMPLATES; more = rows.next()) {
+                        if (rules.examine(rows.row().keyInTable(), rows.row().value()).finished()) {
+                            OrderRow.parseFrom(rows.row().value()).writeDelimitedTo(out);
+                            saved++;
+                        }
                     }
                 }
             }
@@ -149,10 +176,10 @@ public final class Age {
     }
 
     /** In the order of their keys. */
-    private List<Customer> customersOf(int shard, int shards) {
+    private List<Customer> customersOf(ShardRange range, int[] buckets) {
         return IntStream.rangeClosed(1, customers)
                 .parallel()
-                .filter(number -> Buckets.shardOf(Buckets.of("customer-" + number), shards) == shard)
+                .filter(number -> range.contains(buckets[number]))
                 .mapToObj(number -> new Customer(
                         number,
                         "customer-" + number,
@@ -185,7 +212,7 @@ public final class Age {
                     .toList();
             replicas.forEach(replica -> addFiles(replicas.getFirst(), replica, files));
         }
-        for (Replica replica : replicas) {
+        for (Replica replica : Boolean.getBoolean("age.counted") ? replicas : List.<Replica>of()) {
             count(replica, orders() - before);
         }
     }
@@ -231,7 +258,7 @@ public final class Age {
         }
     }
 
-    /** Adds the orders to the shard's count of those that it has accepted. */
+    /** Adds the orders to the shard's count of those that it has accepted. All replicas must have checkpointed their whole log. */
     private static void count(Replica replica, long orders) throws IOException {
         try (Database rows = new SortedEngine(replica.disk, _ -> {}).open(replica.folder, () -> {})) {
             Totals totals = Totals.parseFrom(rows.get(TOTALS));

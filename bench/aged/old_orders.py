@@ -25,6 +25,16 @@ class Expected(NamedTuple):
     sku: str
 
 
+class Week(NamedTuple):
+    """The old orders of a whole cluster. They end before `until`, which is in seconds since 1970."""
+
+    orders: int
+    customers: int
+    until: int
+    founded: int
+    shards: int
+
+
 def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: list[str]) -> None:
     cluster.run("up", "--warm-up=0s", *options)
     notes = cluster.folder / "aged"
@@ -34,16 +44,43 @@ def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: l
     seeded = cluster.load(500, 10)["accepted"]
     if orders == 0:
         return
-    await_checkpoints(cluster)
-    for node in range(len(cluster.nodes())):
-        cluster.stop(node, signal.SIGKILL)  # A new leader would write the counts again.
-    cluster.run("down")
-    folders = ",".join(node["data_dir"] for node in cluster.nodes())
-    run_java("Age", folders, str(orders), str(made["customers"]), "sealed" if sealed else "unsealed", str(notes))
+    shards = len({shard for _, shard in cluster.indexes("commit_index")})
+    folders = save_models(cluster, notes / "models.bin")
+    until = int(datetime.fromisoformat(str(made["from"])).timestamp())
+    week = Week(orders, int(made["customers"]), until, shards, shards)
+    fill(folders, notes / "models.bin", week, notes, counted=True, unsealed=not sealed)
     cluster.run("up")
     expected = seeded + sum(count for _, count, _ in minutes(cluster))
     wait_for(lambda: accepted(cluster) == expected, 30)
     print(f"The cluster has {expected:,} orders of {made['customers']:,} customers")
+
+
+def save_models(cluster: Cluster, file: Path) -> list[Path]:
+    """Stops the cluster, and returns its nodes' folders."""
+    await_checkpoints(cluster)
+    for node in range(len(cluster.nodes())):
+        cluster.stop(node, signal.SIGKILL)  # A new leader would write the counts again.
+    cluster.run("down")
+    folders = [Path(node["data_dir"]) for node in cluster.nodes()]
+    run_java("Age", "models", ",".join(map(str, folders)), str(file))
+    return folders
+
+
+def make_models(file: Path) -> None:
+    """Plays a short sale on a cluster of its own, and keeps only its orders."""
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder, "cluster"))
+        make(cluster, 0, 100_000, True, ["--nodes=1", "--shards=1"])
+        save_models(cluster, file)
+
+
+def fill(folders: list[Path], models: Path, week: Week, notes: Path, *, counted: bool = False, unsealed: bool = False) -> None:
+    """Takes data folders, or folders that have some below them. Only a whole cluster at rest can be `counted`."""
+    nodes = sorted(stores.parent for folder in folders for stores in folder.rglob("stores"))
+    if not nodes:
+        raise FileNotFoundError(f"no node's data is in {', '.join(map(str, folders))}")
+    values = week._asdict() | {"untilMillis": week.until * 1000, "notes": notes, "counted": counted, "unsealed": unsealed}
+    run_java("Age", "fill", ",".join(map(str, nodes)), str(models), properties=values)
 
 
 def await_checkpoints(cluster: Cluster) -> None:
@@ -52,7 +89,7 @@ def await_checkpoints(cluster: Cluster) -> None:
     wait_for(lambda: cluster.indexes("checkpoint_index") == cluster.indexes("commit_index"))
 
 
-def run_java(name: str, *arguments: str) -> None:
+def run_java(name: str, *arguments: str, properties: dict[str, object] | None = None) -> None:
     """The class needs the storage package's own classes, so it is compiled beside the tools' build."""
     subprocess.run([TOOLS, "--version"], check=True, stdout=subprocess.DEVNULL)
     builds = [*TOOLS.parent.glob("lib"), *TOOLS.parent.glob("cli/target/builds/*/lib")]
@@ -64,6 +101,7 @@ def run_java(name: str, *arguments: str) -> None:
         subprocess.run([jdk / "bin/javac", "-proc:none", "-nowarn", "-d", classes, "-cp", f"{lib}/*", source], check=True)
         flags = ["-Xmx4g", "-XX:+UseParallelGC", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
         flags += [word for word in os.environ.get("LARKSPUR_JAVA_OPTS", "").split() if word.startswith("-Dlarkspur.")]
+        flags += [f"-Dage.{key}={value}" for key, value in (properties or {}).items()]
         main = [f"-Djava.library.path={native}", "-cp", f"{classes}:{lib}/*", f"larkspur.storage.{name}"]
         subprocess.run([jdk / "bin/java", *flags, *main, *arguments], check=True)
 
