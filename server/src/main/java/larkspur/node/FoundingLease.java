@@ -23,12 +23,13 @@ record FoundingLease(DirectoryLease lease, ClusterMap clusterMap, ProviderConnec
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     @Override
-    public Reading read() {
+    public Reading read(int eraBegan) {
         if (FounderAgreement.isReached(clusterMap)) {
-            return lease.read();
+            return lease.read(eraBegan);
         }
         List<Connection> opened = new ArrayList<>();
         return lease.readAt(
+                eraBegan,
                 lease.regions().stream().map(region -> connect(region, opened)).toList(),
                 () -> opened.forEach(connection -> connection.close().run()));
     }

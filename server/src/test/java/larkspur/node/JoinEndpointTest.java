@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +79,7 @@ class JoinEndpointTest {
                 settings.profile(),
                 Releases.CURRENT,
                 process.loop(),
+                () -> Instant.EPOCH,
                 process.network(),
                 simulation.newRandom(),
                 cluster.disk(0),

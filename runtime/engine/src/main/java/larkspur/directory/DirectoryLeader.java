@@ -99,7 +99,7 @@ final class DirectoryLeader implements Store.Leader {
         this.roll = new RollCall(clusterMap, self.repairAfter());
         boolean rowsAreBehind = clusterMap.history().eras().isEmpty() || own.version() > clusterMap.version();
         if ((store.isColdStart() || rowsAreBehind) && !clusterMap.history().isApartFrom(own.history())) {
-            ledger.beginEra(own, firstEntry, self.random());
+            ledger.beginEra(own, firstEntry, self.clock().instant(), self.random());
             int stored = ClusterVersion.in(clusterMap.settings());
             int version =
                     stored == 0 ? self.release().getNewestVersion() : Releases.versionOfData(self.release(), stored);

@@ -57,14 +57,14 @@ final class EraWait implements Store.Leader {
             LocalNode self,
             ClusterMap own,
             MapLease.Extent stored,
-            MapLease.Reading lease,
+            MapLease lease,
             IntConsumer ask,
             BooleanSupplier needsNoProof,
             Supplier<Store.Leader> begin) {
         this.loop = self.loop();
         this.own = own;
         this.stored = stored;
-        this.lease = lease;
+        this.lease = lease.read(Math.max(stored.eraBegan(), extentOf(own).eraBegan()));
         this.ask = ask;
         this.needsNoProof = needsNoProof;
         this.begin = begin;
@@ -73,7 +73,8 @@ final class EraWait implements Store.Leader {
     }
 
     static MapLease.Extent extentOf(ClusterMap map) {
-        return new MapLease.Extent(map.version(), map.seats().size());
+        return new MapLease.Extent(
+                map.version(), map.seats().size(), map.history().era().getBegan());
     }
 
     void hear(int node, long version) {

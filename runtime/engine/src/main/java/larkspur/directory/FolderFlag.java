@@ -20,6 +20,11 @@ record FolderFlag(Disk disk, String folder) {
         return new FolderFlag(disk, "on-hold");
     }
 
+    /** A folder has been marked as restored, and no directory has worked since. */
+    static FolderFlag restoring(Disk disk) {
+        return new FolderFlag(disk, "restoring");
+    }
+
     /** See {@link SoleWitness}. */
     static FolderFlag onePeer(Disk disk) {
         return new FolderFlag(disk, "one-peer");

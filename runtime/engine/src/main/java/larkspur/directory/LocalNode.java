@@ -1,6 +1,7 @@
 package larkspur.directory;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -21,6 +22,7 @@ public record LocalNode(
         Profile profile,
         Release release,
         Loop loop,
+        InstantSource clock,
         Network network,
         RandomGenerator random,
         Disk disk,

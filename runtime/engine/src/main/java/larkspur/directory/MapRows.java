@@ -3,6 +3,8 @@ package larkspur.directory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,6 +44,9 @@ final class MapRows {
     /** Five years of a key that is replaced every month, in two steps. */
     private static final int MOST_REPLACED_VALUES = 120;
 
+    /** A fence's timeline has 31 bits, which last until 2088 from here. */
+    private static final Instant ERAS_COUNT_FROM = Instant.parse("2020-01-01T00:00:00Z");
+
     private final Store store;
     private final ClusterMap clusterMap;
     private final Set<Integer> concerned = new LinkedHashSet<>();
@@ -66,7 +71,7 @@ final class MapRows {
      *
      * @param firstEntry of this term
      */
-    void beginEra(ClusterMap own, LogPosition firstEntry, RandomGenerator random) {
+    void beginEra(ClusterMap own, LogPosition firstEntry, Instant now, RandomGenerator random) {
         Era.Builder era = Era.newBuilder();
         News missed = own.since(sealed);
         if (clusterMap.apply(missed)) {
@@ -81,6 +86,10 @@ final class MapRows {
         }
         clusterMap.identify(own.history().cluster());
         clusterMap.identify(ClusterId.drawForUpgraded(random));
+        era.setBegan(Math.clamp(
+                ERAS_COUNT_FROM.until(now, ChronoUnit.SECONDS),
+                clusterMap.history().era().getBegan(),
+                Integer.MAX_VALUE));
         List<Era> eras = new ArrayList<>(clusterMap.history().eras());
         eras.add(era.setId(random.nextLong()).setStart(nextVersion()).build());
         clusterMap.putEras(eras);

@@ -15,13 +15,13 @@ public final class RestoreCount {
 
     private final Disk disk;
     private final boolean wasMarked;
-    private final int countAtLastStop;
+    private boolean hasRisen;
     private int count;
 
     RestoreCount(Disk disk) {
         this.disk = disk;
         this.count = stored(disk, COUNTS);
-        this.countAtLastStop = count;
+        this.hasRisen = FolderFlag.restoring(disk).isSet();
         raiseTo(stored(disk, MARKS));
         this.wasMarked = !disk.list(MARKS).isEmpty();
         if (wasMarked) {
@@ -38,9 +38,17 @@ public final class RestoreCount {
         return wasMarked;
     }
 
-    /** Whether this node's folder or a peer's has been marked since this node last ran. */
+    /** Whether this node's folder or a peer's has been marked since a directory last worked. A restart does not take the operator's word back. */
     boolean hasRisen() {
-        return count > countAtLastStop;
+        return hasRisen;
+    }
+
+    /** A working directory stands behind this node's saved map. */
+    void settle() {
+        if (hasRisen) {
+            FolderFlag.restoring(disk).clear();
+            hasRisen = false;
+        }
     }
 
     int count() {
@@ -49,6 +57,8 @@ public final class RestoreCount {
 
     void raiseTo(int heard) {
         if (heard > count) {
+            FolderFlag.restoring(disk).set();
+            hasRisen = true;
             store(disk, COUNTS, heard);
             count = heard;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ class DirectoryLeaderTest {
                 Town.profile(0),
                 Releases.CURRENT,
                 town.simulation.loop(),
+                () -> Instant.EPOCH,
                 town.cluster.process(0).network(),
                 town.simulation.newRandom(),
                 town.cluster.disk(0),

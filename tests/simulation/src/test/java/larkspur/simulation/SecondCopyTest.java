@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
@@ -170,6 +171,35 @@ class SecondCopyTest {
         fleet.inService().forEach(fleet::startIfDead);
         shop.idle(15);
         assertThat(statusAt(shop, restored, 0, later)).isEqualTo(200);
+    }
+
+    /** Both restores reach the same count. The providers still have the lease of the first, which a node has joined. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPowerCutJustAfterASecondRestoreOfOneCopyLeavesTheDirectoryWorking(boolean afterItsEraBegan) {
+        Shop shop = BeyondARestoreTest.outcome(SMALL, Plant.NONE, started -> started);
+        Fleet fleet = shop.world.fleet;
+        BooleanSupplier works = () ->
+                FOUNDERS.stream().allMatch(node -> fleet.node(node).directory().isConfirmed());
+        shop.placeHeldUpBy();
+        Backups.CopyWithMembers copy = shop.world.backups.takeWithMembers();
+        shop.world.backups.restore(copy);
+        shop.awaitRecovery();
+        shop.world.caretaker.addLike(fleet.profile(0));
+        shop.idle(20);
+        assertThat(fleet.inService()).hasSize(4);
+        shop.takeDown(Provider.values());
+        shop.world.backups.restore(copy);
+        shop.idle(afterItsEraBegan ? 15 : 1);
+        assertThat(works.getAsBoolean()).isEqualTo(afterItsEraBegan);
+
+        FOUNDERS.forEach(fleet.cluster()::kill);
+        shop.heal();
+        FOUNDERS.forEach(fleet::startIfDead);
+        shop.idle(30);
+
+        assertThat(doubtOf(fleet)).isEmpty();
+        assertThat(works.getAsBoolean()).isTrue();
     }
 
     @Test

@@ -14,20 +14,21 @@ import larkspur.spi.Position;
 /**
  * The directory's lease at one region of each provider. Its position has the number of nodes as its term, and the map's version as its index.
  * The directory makes no calls, so its fence guards nothing: each leader installs one above the last, and its positions then count, though
- * they may be lower after a restore. The fence's timeline is the count of restores, so a region that has missed a restore is known.
+ * they may be lower after a restore. The fence's timeline is the time at which the map's latest era began, so a region that has missed
+ * a restore is known. A count of restores would not do: two restores of one copy reach the same count.
  */
 public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, Lineage lineage, List<Region> regions)
         implements MapLease {
     @Override
-    public Reading read() {
-        return new Probes(() -> {});
+    public Reading read(int eraBegan) {
+        return new Probes(eraBegan, () -> {});
     }
 
     /** Reads the lease through other clients of the same regions. The task runs once they are no longer needed. */
-    public Reading readAt(List<Region> reached, Runnable release) {
+    public Reading readAt(int eraBegan, List<Region> reached, Runnable release) {
         Leases apart = new Leases(loop, () -> 0);
         DirectoryLease there = new DirectoryLease(loop, random, apart, lineage, reached);
-        return there.new Probes(() -> {
+        return there.new Probes(eraBegan, () -> {
             reached.forEach(region -> apart.at(region).stop());
             release.run();
         });
@@ -51,9 +52,11 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
         private final List<LeaseProbe> probes =
                 regions.stream().map(this::probe).toList();
 
+        private final int eraBegan;
         private final Runnable onStop;
 
-        Probes(Runnable onStop) {
+        Probes(int eraBegan, Runnable onStop) {
+            this.eraBegan = eraBegan;
             this.onStop = onStop;
         }
 
@@ -87,8 +90,9 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
                 return new Silent();
             }
             return new RunOut(heard.values().stream()
-                    .filter(position -> position.fence().timeline() >= lineage.restores())
-                    .map(position -> new Extent(position.index(), position.term()))
+                    .filter(position -> position.fence().timeline() >= eraBegan)
+                    .map(position -> new Extent(
+                            position.index(), position.term(), position.fence().timeline()))
                     .max(Comparator.comparingInt(Extent::nodes).thenComparingLong(Extent::version)));
         }
 
@@ -154,7 +158,7 @@ public record DirectoryLease(Loop loop, RandomGenerator random, Leases leases, L
         /** A region that has lost its fences may have kept the position. */
         private void installAbove(Optional<Fence> current, Optional<Position> highest) {
             Fence last = current.or(() -> highest.map(Position::fence)).orElse(fence);
-            Fence next = last.next(Math.max(last.timeline(), lineage.restores()), random);
+            Fence next = last.next(Math.max(last.timeline(), extent.get().eraBegan()), random);
             installing = true;
             region.witness()
                     .install(

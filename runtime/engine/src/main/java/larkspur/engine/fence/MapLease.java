@@ -8,7 +8,7 @@ public interface MapLease {
     /** For a directory that has no witnesses. They then count as having heard of no map. */
     MapLease NONE = new MapLease() {
         @Override
-        public Reading read() {
+        public Reading read(int eraBegan) {
             return () -> new RunOut(Optional.empty());
         }
 
@@ -22,8 +22,9 @@ public interface MapLease {
      * How far a map has got.
      *
      * @param nodes how many have ever been members
+     * @param eraBegan when its latest era began
      */
-    record Extent(long version, int nodes) {}
+    record Extent(long version, int nodes, int eraBegan) {}
 
     /** What the witnesses have said so far. */
     sealed interface Finding {}
@@ -47,7 +48,8 @@ public interface MapLease {
         default void stop() {}
     }
 
-    Reading read();
+    /** Leaves out what was written before the reader's latest era began, which may be of a history that a restore has abandoned. */
+    Reading read(int eraBegan);
 
     /** Takes the lease, whoever has it, and renews it until the returned task is run. */
     Runnable hold(Supplier<Extent> extent);
