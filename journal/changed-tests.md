@@ -845,3 +845,8 @@ A model that wrote none of them compared these with their earlier forms.
 | `CrowdTest` | The assertion is the one that was expected to fail. It passes because the answers say more, not because more orders are accepted, so K49 and K50 stay open |
 | `PaymentReferenceTest` | As strict. The search is only for the precondition, and every try must pass the final assertion |
 | `GrowthTest` | The count of rows is still exact. The move to the real engine keeps the times, but it leaves the archive's sweep slow in every other simulation, which is still to be mended |
+
+### The operator's word for two lost disks
+
+The simulation's operator now takes the runbook's step for two lost disks, after 20 s without a leader, and only if two nodes that it has itself started on empty folders are both on hold. Before, such a run stopped unjudged.
+No fault, limit or checker changed. See [the two seeds](stand-ins.md#two-seeds-in-which-no-group-elected-again).

@@ -57,13 +57,18 @@ Every group had a stand-in by then. The longest stall of a shard was 5.4 s, whic
 
 A first run with `--nodes 8 --machines 4` showed a stall of only 1.6 s, and proved nothing about stand-ins. Its lost zone was one machine, which had been rebuilt after `chaos`'s 8 s.
 
-## An open seed
+## Two seeds in which no group elected again
 
-Seed 9727238 never comes to rest at commit 5fd83984. Founder 0 is destroyed, and node 3 becomes the stand-in of every group. Founder 1 leads the directory, and is destroyed in the instant in which its map shows the last of those changes.
-The simulated operator starts both on empty folders, and no group gets a leader again. The run stopped before its orders were judged.
+Seeds 9727238, at commit 5fd83984, and 9730687, at 08bf21ac, never came to rest, so their orders were not judged. In both, a founder was destroyed, its groups went on with two voters and a learner, and one of those two voters was destroyed as well.
+The simulated operator started both on empty folders, and each then held the other in `Inquiry`.
 
-Five groups had first added the stand-in beside three voters, and removed node 0 two seconds later. At the end, node 0 still takes the earlier membership for the committed one in at least one of them.
-My guess, not checked, is that the surviving maps lack the removal, so that nodes 0 and 1 hold each other in `Inquiry`. `IdentityTest` has that case for a repair, which removes and adds in one step.
-The simulation also counts a lost disk as made good once the groups have left its node, which with a stand-in is before any copy exists. So this is a second lost disk before the first is rebuilt, where the manual allows a wait for an operator.
+Both storms go beyond the promise of one lost disk at a time, since `LostDisks` takes a disk for made good once the groups have left its node. I kept that. Two voters commit nothing without each other, so the one that is left has everything,
+and the checkers may still ask for every order. The two waits had different causes.
 
-Seed 9730687 does the same at 08bf21ac. Founder 2 is destroyed, the directory goes on with voters 0 and 1 and a learner, and founder 1 is destroyed twelve seconds later. Both start on empty folders, and the directory never gets a leader again.
+| Seed | Why it waited | Whose fault | Mend |
+|---|---|---|---|
+| 9727238 | The leader had committed the first founder's removal, and died before it told the other voter. That one had stored the entry, and so had committed it, but noted this only for its next start. It went on naming the old three voters, of which two were empty | The system's. It could safely go on, and would have after a restart of the survivor | The follower takes the membership for committed once its log is synced. `membership.pml` asserts that as STORED, and fails if three voters may say so too |
+| 9730687 | The first founder had been added again, as the learner. The survivor can't know that the other voter did not promote it and move the group away, which `HoldTest` shows to be possible | The simulation's. The wait is right, `/readyz` names the runbook's step, and the simulated operator never took it | That operator now takes the step, but only when two nodes that it has rebuilt are both on hold |
+
+With the operator's word added to the two old commits, both seeds came to rest and passed every check. My earlier guess, that the surviving maps lacked the removal, was half of the first cause.
+`HoldTest.emptyNodesGoOnThoughTheSurvivorWasNeverToldThatTheRemovalHadCommitted` fails without the first mend, and `LostDisksTest.twoEmptyNodesGoOnAtAnOperatorsWord` plays the second.

@@ -70,6 +70,7 @@ stand_in() {
 membership() {
   model=membership
   check 1 "$@" -DNO_ASKING_LEARNERS -DONLY_KEPT
+  check 1 "$@" -DNO_TWO_VOTERS -DONLY_KEPT -DN=4 -DLEARNERS=1 -DCHANGES=1 -DLOSSES=0 -DDELETIONS=0
   check 1 "$@" -DNO_ASKING_UNCOMMITTED -DONLY_KEPT
   check 1 "$@" -DNO_WHOLE_LOG -DONLY_KEPT
   check 1 "$@" -DNO_DELETION_GUARD -DONLY_KEPT

@@ -6,6 +6,7 @@
  *   KEPT       no leader lacks, and no commit contradicts, an entry that was committed in an earlier term
  *   ELECTED    no term has two leaders
  *   ELECTABLE  if every node restarted now and stayed up, some node could win an election
+ *   STORED     a membership of two voters is committed once its leader's follower has stored it, so that follower may say so
  *
  * What is abstracted: each step is durable at once, and a request and its reply are one step. The directory may want
  * anything, so a leader makes any change that the rule allows, a replica opens at any time, and a map holds any membership
@@ -422,6 +423,14 @@ inline checkElectable() {
 #define isToBeElectable true
 #endif
 
+#ifdef NO_TWO_VOTERS
+#define MOST_VOTERS_FOR_STORED N
+#else
+#define MOST_VOTERS_FOR_STORED 2
+#endif
+#define commitsOnceStored(leader, x) \
+  (p > 0 && effective[p] == p && termOf(p) == term[leader] && has(voters[p], x) && count(voters[p]) <= MOST_VOTERS_FOR_STORED)
+
 /* Hides two leaders in a term, so that the search goes on to a lost entry. */
 #ifdef ONLY_KEPT
 #define isWorthAsking(x) (end(term[x], term[x]) == 0)
@@ -481,7 +490,8 @@ active proctype group() {
                 if :: getsEpochs(a, b) -> passEpochs(a, b) skip :: else fi;
                 hearTerm(b, term[a]); follow(b);
                 logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
-                match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p)
+                match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p);
+                assert(!commitsOnceStored(a, b) || holds(committed, p)) /* STORED */
               }
          :: mayChange(a) && !has(membersOf(a), b) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
          :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && learnersKnowEpochs(a, votersOf(a)) ->

@@ -135,6 +135,27 @@ class HoldTest {
         town.awaitSettledOn(LEADER, AWAY, DEAD, LEARNER);
     }
 
+    /** The leader has committed the removal, and is destroyed before it can say so. Seed 9727238 found that. */
+    @Test
+    void emptyNodesGoOnThoughTheSurvivorWasNeverToldThatTheRemovalHadCommitted() {
+        town.idle = true;
+        town.destroy(DEAD);
+        town.join(LEADER, LEARNER);
+        town.commitsAreKeptFrom.add(AWAY);
+        awaitMembers(LEADER, members -> !members.getVotersList().contains(DEAD));
+        town.destroy(LEADER);
+        assertThat(town.clusterMap(AWAY).groupPlacements())
+                .allMatch(group -> group.getRecorded().getVotersList().contains(DEAD));
+
+        town.idle = false;
+        town.commitsAreKeptFrom.clear();
+        List.of(LEADER, DEAD).forEach(town.cluster::start);
+        town.run(60);
+
+        assertThat(town.directory(LEADER).doubt()).isEmpty();
+        town.awaitSettledOn(LEADER, AWAY, DEAD, LEARNER);
+    }
+
     @Test
     void besideAnEmptyLearnerItGoesOnAtAnOperatorsWord() {
         repairUpToTheLearner();

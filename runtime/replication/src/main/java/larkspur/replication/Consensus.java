@@ -72,6 +72,7 @@ final class Consensus {
     private final BiConsumer<Integer, Raft.Builder> send;
     private final RaftExecutor executor;
     private final Appender appender;
+    private final RaftPersistence persistence;
     private final List<Outgoing> outgoing = new ArrayList<>();
     private final Set<Integer> strangers = new HashSet<>();
     /** The latest term in which each node's vote has counted for this one. */
@@ -99,8 +100,7 @@ final class Consensus {
         this.send = send;
         this.executor = new RaftExecutor(pulse, random);
         this.appender = new Appender(log);
-        RaftPersistence persistence =
-                new RaftPersistence(log, group.roster(), this::commitIndex, this::commitsOnceStored);
+        this.persistence = new RaftPersistence(log, group.roster(), this::commitIndex, this::commitsOnceStored);
         this.raft = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(store)
                 .setConfig(CONFIG)
@@ -163,6 +163,7 @@ final class Consensus {
     }
 
     void onPulse() {
+        persistence.learnStoredCommit();
         followRoster();
         executor.queueDueTimers();
         run(pulse.isHeartbeat());

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's store and state machine, both nearly empty. It logs and swallows what they throw, so they do no I/O: they only
@@ -30,6 +31,7 @@ final class RaftPersistence implements RaftStore, StateMachine {
     private final MembershipLog roster;
     private final LongSupplier commitIndex;
     private final Predicate<Membership> commitsOnceStored;
+    private @Nullable Membership committedOnceSynced;
 
     RaftPersistence(
             GroupLog log, MembershipLog roster, LongSupplier commitIndex, Predicate<Membership> commitsOnceStored) {
@@ -84,8 +86,17 @@ final class RaftPersistence implements RaftStore, StateMachine {
                 Membership members = roster.effective();
                 if (Positions.read(members.getPosition()).equals(position) && commitsOnceStored.test(members)) {
                     log.recordCommittedOnceStored();
+                    committedOnceSynced = members;
                 }
             }
+        }
+    }
+
+    /** Tells the roster of a membership that this disk has committed by storing it. Its leader may not live to say so. */
+    void learnStoredCommit() {
+        if (committedOnceSynced != null && committedOnceSynced.getPosition().getIndex() <= log.syncedIndex()) {
+            roster.learn(committedOnceSynced);
+            committedOnceSynced = null;
         }
     }
 

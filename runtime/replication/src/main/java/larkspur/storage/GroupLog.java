@@ -189,7 +189,7 @@ public final class GroupLog {
         put(record(HEAD, 0), last()).putLong(index);
     }
 
-    /** Records that the last entry is committed if a start finds it. This process goes on as if it did not know. */
+    /** Records that the last entry is committed if a start finds it. It does not change {@link #knownCommitted}. */
     public void recordCommittedOnceStored() {
         put(record(HEAD, 0), last()).putLong(lastIndex());
     }

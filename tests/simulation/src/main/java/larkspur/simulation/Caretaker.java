@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import larkspur.api.Topology;
 import larkspur.directory.Directory;
 import larkspur.directory.Location;
@@ -49,6 +51,10 @@ final class Caretaker {
     /** The nodes and applicants whose commands are on their way. */
     private final Map<Object, Loop.Timer> awaited = new LinkedHashMap<>();
 
+    /** The nodes that it has started on empty folders, until they are ready. */
+    private final SortedSet<Integer> rebuilt = new TreeSet<>();
+
+    private long rebuiltAtNanos;
     private int applications;
     private long allLedAtNanos;
 
@@ -125,6 +131,7 @@ final class Caretaker {
             allLedAtNanos = loop.nanoTime();
         }
         fleet.inService().stream().filter(fleet::isAlive).forEach(this::vouchForSolePeer);
+        releaseTwoEmptyNodes();
         if (joiners.isEmpty() && wishes.isEmpty()) {
             return;
         }
@@ -148,6 +155,28 @@ final class Caretaker {
             story.tell("an operator lets node " + node + " go by its only peer");
             story.count("words for a sole peer", 1);
             fleet.cluster().disk(node).open("one-peer/release").close();
+        }
+    }
+
+    /**
+     * The runbook's step for two lost disks. A storm may take a second disk once a group has two voters, since each of them has all that it has
+     * committed. The word is given only if two nodes that this operator rebuilt are both on hold, so it hides no wait after a single loss.
+     */
+    private void releaseTwoEmptyNodes() {
+        rebuilt.removeIf(node -> !fleet.isInService(node) || (fleet.isAlive(node) && fleet.isReady(node)));
+        if (rebuilt.size() < 2
+                || !isLongLeaderless()
+                || loop.nanoTime() - rebuiltAtNanos < LONG_WITHOUT_LEADER.toNanos()) {
+            return;
+        }
+        List<Integer> onHold = rebuilt.stream()
+                .filter(node -> fleet.cluster().disk(node).list("on-hold").equals(List.of("mark")))
+                .toList();
+        if (onHold.size() > 1 && fleet.inService().stream().allMatch(fleet::isAlive)) {
+            story.tell("an operator ends the hold of nodes " + onHold);
+            story.count("words for two lost disks", 1);
+            onHold.forEach(
+                    node -> fleet.cluster().disk(node).open("on-hold/release").close());
         }
     }
 
@@ -289,6 +318,8 @@ final class Caretaker {
         if (action == Topology.Action.DECLARE_GONE && !fleet.isInService(node)) {
             story.tell("node " + node + " is rebuilt with an empty disk");
             fleet.rebuild(node);
+            rebuilt.add(node);
+            rebuiltAtNanos = loop.nanoTime();
         }
         wish(node, fleet.isInService(node) ? Wish.ACTIVE : Wish.FORGOTTEN);
     }

@@ -39,4 +39,24 @@ class LostDisksTest {
         shop.idle(30);
         assertThat(disks.take(1)).isTrue();
     }
+
+    /** The node that is left can't know that the other two did not go on without it. Seed 9730687 ended so. */
+    @Test
+    void twoEmptyNodesGoOnAtAnOperatorsWord() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 40), Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.place(10);
+            shop.idle(5);
+            for (int node : List.of(1, 2)) {
+                fleet.retire(node);
+                shop.world.caretaker.wish(node, Caretaker.Wish.FORGOTTEN);
+            }
+
+            shop.idle(90);
+
+            assertThat(shop.world.story.counts()).containsEntry("words for two lost disks", 1L);
+            assertThat(fleet.leaders().isEveryGroupLed()).isTrue();
+            shop.place(10);
+        });
+    }
 }
