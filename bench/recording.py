@@ -130,7 +130,7 @@ class Recorder:
                 for place, url in enumerate(urls):
                     with suppress(OSError):
                         lines = self.get(f"{url}/metrics", {"Authorization": f"Bearer {operator_key}"}).splitlines()
-                        leads = sum(line.startswith("larkspur_backlog_limit") for line in lines)
+                        leads = sum(line.startswith("larkspur_backlog_limit") and float(line.split()[-1]) > 0 for line in lines)
                         sums = (sum(float(line.split()[-1]) for line in lines if line.startswith(name)) for name in METRICS.values())
                         rows.writerow([second, place, leads, *(round(value, 3) for value in sums)])
 
