@@ -2,6 +2,7 @@ package larkspur.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,100 +46,33 @@ public record NewOrder(
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                List.of(all),
-                metadata,
-                claims,
-                reference,
-                privateMetadata,
-                waits,
-                payment);
+        return with(copy -> copy.adjustments = List.of(all));
     }
 
     public NewOrder withMetadata(Map<String, String> all) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                adjustments,
-                all,
-                claims,
-                reference,
-                privateMetadata,
-                waits,
-                payment);
+        return with(copy -> copy.metadata = all);
     }
 
     public NewOrder withClaims(Claim... all) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                adjustments,
-                metadata,
-                List.of(all),
-                reference,
-                privateMetadata,
-                waits,
-                payment);
+        return with(copy -> copy.claims = List.of(all));
     }
 
     /** Your own number for the order, which the feed and the providers get too. */
     public NewOrder withReference(String number) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                adjustments,
-                metadata,
-                claims,
-                number,
-                privateMetadata,
-                waits,
-                payment);
+        return with(copy -> copy.reference = number);
     }
 
     /** Metadata that neither the customer nor a provider sees. */
     public NewOrder withPrivateMetadata(Map<String, String> all) {
-        return new NewOrder(
-                lines, currency, paymentToken, shipTo, adjustments, metadata, claims, reference, all, waits, payment);
+        return with(copy -> copy.privateMetadata = all);
     }
 
     public NewOrder withWaits(WaitTerms... all) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                adjustments,
-                metadata,
-                claims,
-                reference,
-                privateMetadata,
-                List.of(all),
-                payment);
+        return with(copy -> copy.waits = List.of(all));
     }
 
     public NewOrder withPayment(Checkout checkout) {
-        return new NewOrder(
-                lines,
-                currency,
-                paymentToken,
-                shipTo,
-                adjustments,
-                metadata,
-                claims,
-                reference,
-                privateMetadata,
-                waits,
-                checkout);
+        return with(copy -> copy.payment = checkout);
     }
 
     /** Leaves out the payment token. */
@@ -146,5 +80,38 @@ public record NewOrder(
     public String toString() {
         return "NewOrder[lines=%s, currency=%s, shipTo=%s, adjustments=%s, metadata=%s, waits=%s]"
                 .formatted(lines, currency, shipTo, adjustments, metadata, waits);
+    }
+
+    private NewOrder with(Consumer<Options> change) {
+        Options copy = new Options();
+        change.accept(copy);
+        return new NewOrder(
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                copy.adjustments,
+                copy.metadata,
+                copy.claims,
+                copy.reference,
+                copy.privateMetadata,
+                copy.waits,
+                copy.payment);
+    }
+
+    /** A copy of the order's optional parts. */
+    private final class Options {
+        List<Adjustment> adjustments = NewOrder.this.adjustments;
+        Map<String, String> metadata = NewOrder.this.metadata;
+        List<Claim> claims = NewOrder.this.claims;
+
+        @Nullable
+        String reference = NewOrder.this.reference;
+
+        Map<String, String> privateMetadata = NewOrder.this.privateMetadata;
+        List<WaitTerms> waits = NewOrder.this.waits;
+
+        @Nullable
+        Checkout payment = NewOrder.this.payment;
     }
 }

@@ -26,7 +26,6 @@ import larkspur.spi.Half;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.Rows;
 import larkspur.spi.Transaction;
-import larkspur.spi.WorkTable;
 import larkspur.spi.v1.StoredRecovery;
 
 /**
@@ -36,9 +35,6 @@ import larkspur.spi.v1.StoredRecovery;
 final class IntakeSplit {
     /** Of each kind. Dividing so many takes a few hundredths of a second. */
     private static final int MOST_ROWS_READ = 10_000;
-
-    static final WorkTable<?> AWAITED_CHECKS =
-            WorkTable.of("stock check", Tables.AWAITED_CHECKS, (key, _) -> key.substring(Long.BYTES));
 
     private IntakeSplit() {}
 

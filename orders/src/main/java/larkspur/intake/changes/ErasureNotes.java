@@ -2,14 +2,13 @@ package larkspur.intake.changes;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
-import larkspur.events.v1.Reason;
+import larkspur.events.v1.Note;
 import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -39,18 +38,12 @@ public final class ErasureNotes {
 
     private static void ask(Transaction tx, ByteString order, UnnotedErasure.Builder row) {
         Tables.UNNOTED_ERASURES.put(tx, order, row.setTimeline(tx.timeline()).build());
-        new OrderWork(tx, tx.subject(order), 0)
-                .publish(new NoteWanted(
-                        Decision.ERASED,
-                        0,
-                        ByteString.EMPTY,
-                        false,
-                        row.getTotal(),
-                        row.getCurrency(),
-                        row.getFree(),
-                        List.of(),
-                        Reason.NO_REASON,
-                        ByteString.EMPTY));
+        Note note = Note.newBuilder()
+                .setTotal(row.getTotal())
+                .setCurrency(row.getCurrency())
+                .setFree(row.getFree())
+                .build();
+        new OrderWork(tx, tx.subject(order), 0).publish(new NoteWanted(Decision.ERASED, note));
     }
 
     static void noted(Transaction tx, OrderRef order) {

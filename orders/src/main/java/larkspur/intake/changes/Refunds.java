@@ -14,16 +14,16 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.recovery.Withholding;
 import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.intake.v1.ReturnedRefund;
+import larkspur.intake.v1.Verb;
 import larkspur.spi.Transaction;
 
 /**
@@ -47,40 +47,25 @@ public final class Refunds {
 
     private Refunds() {}
 
-    public static Reply.Builder answer(Transaction tx, Request whole) {
+    public static Reply.Builder answer(StoredOrder order, Request whole) {
         RefundOrder request = whole.getRefund();
-        Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
-        if (found.isEmpty()) {
-            return Storefront.notHere(tx, request.getOrder());
-        }
-        StoredOrder order = found.get();
-        if (Withholding.holdsUp(tx, order.ref())) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
-        }
         String id = RefundKeys.idOf(order.ref(), request.getKey());
         return find(order.state().refunds, id)
                 .map(earlier -> repeat(order, earlier, request).setRepeated(!whole.getWished()))
-                .orElseGet(() -> wish(tx, order, id, whole));
+                .orElseGet(() -> wish(order.tx(), order, id, whole));
     }
 
     /** An open refund is left as it is, since the news of its payment may be on its way. The caller asks again. */
-    public static Reply.Builder returned(Transaction tx, ReturnedRefund request) {
-        Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
-        if (found.isEmpty()) {
-            return Storefront.notHere(tx, request.getOrder());
-        }
-        if (Withholding.holdsUp(tx, found.get().ref())) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
-        }
-        Refund refund = find(found.get().state().refunds, request.getId()).orElse(null);
+    public static Reply.Builder returned(StoredOrder order, String id) {
+        Refund refund = find(order.state().refunds, id).orElse(null);
         if (refund == null) {
             return Storefront.refuse(Refusal.NOT_FOUND);
         }
         if (refund.getStatus() == Refund.Status.REFUNDED) {
             refund = put(
-                    found.get(),
+                    order,
                     settledNow(
-                            tx,
+                            order.tx(),
                             refund.toBuilder().setStatus(Refund.Status.FAILED).build()));
         }
         return Reply.newBuilder().setRefund(refund);
@@ -190,6 +175,7 @@ public final class Refunds {
                 .build();
         put(order, refund);
         ask(order, refund);
+        Authorship.record(order, Verb.REFUND, id, request.getBy());
         return Wishes.awaitNote(order);
     }
 

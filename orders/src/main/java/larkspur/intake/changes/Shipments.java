@@ -6,17 +6,17 @@ import java.util.stream.Stream;
 import larkspur.events.OrderEvent.ShipmentNoteWanted;
 import larkspur.events.OrderEvent.ShipmentNoted;
 import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.recovery.Withholding;
 import larkspur.intake.storefront.Storefront;
-import larkspur.intake.v1.AddShipment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 import larkspur.spi.Transaction;
 
 /**
@@ -31,20 +31,11 @@ public final class Shipments {
 
     private Shipments() {}
 
-    public static Reply.Builder answer(Transaction tx, Request whole) {
-        AddShipment request = whole.getAddShipment();
-        Optional<StoredOrder> found = StoredOrder.find(tx, request.getOrder());
-        if (found.isEmpty()) {
-            return Storefront.notHere(tx, request.getOrder());
-        }
-        StoredOrder order = found.get();
-        if (Withholding.holdsUp(tx, order.ref())) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
-        }
-        Shipment shipment = request.getShipment();
+    public static Reply.Builder answer(StoredOrder order, Request whole) {
+        Shipment shipment = whole.getAddShipment().getShipment();
         return find(all(order.state()), shipment)
                 .map(earlier -> repeat(order, earlier, shipment).setRepeated(!whole.getWished()))
-                .orElseGet(() -> wish(tx, order, whole));
+                .orElseGet(() -> wish(order.tx(), order, whole));
     }
 
     public static void noted(StoredOrder order, ShipmentNoted news) {
@@ -110,6 +101,7 @@ public final class Shipments {
         if (order.state().wishedShipments.size() == 1) {
             askForFirstNote(order, shipment);
         }
+        Authorship.record(order, Verb.SHIP, shipment.getTrackingNumber(), request.getBy());
         return Wishes.awaitNote(order);
     }
 

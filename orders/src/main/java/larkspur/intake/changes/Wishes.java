@@ -1,13 +1,10 @@
 package larkspur.intake.changes;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import larkspur.events.Decision;
-import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.Replayed;
-import larkspur.events.PackedBasket;
 import larkspur.events.v1.Step;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Fact;
@@ -72,27 +69,15 @@ public final class Wishes {
 
     /** Asks for the notes of the order's wish. */
     public static void ask(StoredOrder order) {
-        OrderState state = order.state();
-        order.publish(new NoteWanted(
-                wishOf(order).decision(),
-                state.version,
-                order.acceptance(),
-                mayBeBooked(state),
-                state.total,
-                PackedBasket.currency(order.subject().body()),
-                state.free,
-                wishOf(order).steps(),
-                wishOf(order).reason(),
-                ByteString.EMPTY));
-    }
-
-    /** The other provider's answer comes to an order that has no wish any more. */
-    public static void noted(StoredOrder order, Decision decision) {
-        if (decision == Decision.ERASED) {
-            ErasureNotes.noted(order.tx(), order.ref());
-        } else if (order.state().wishes(decision)) {
-            carryOut(order);
-        }
+        Wish wish = wishOf(order);
+        Notes.ask(
+                order,
+                wish.decision(),
+                Notes.about(order)
+                        .setNumber(order.state().version)
+                        .setMayBeBooked(mayBeBooked(order.state()))
+                        .addAllSteps(wish.steps())
+                        .setReason(wish.reason()));
     }
 
     /** The request is asked again when the order changes, for as long as it may wait. */

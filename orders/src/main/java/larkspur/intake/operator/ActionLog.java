@@ -3,8 +3,6 @@ package larkspur.intake.operator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import java.util.Optional;
-import larkspur.intake.orders.Authorship;
-import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Actions;
@@ -47,19 +45,11 @@ public final class ActionLog {
         return action.getSequence();
     }
 
-    /** Records a refund or shipment that has just been added, on its order and, if an operator has asked for it, here. Returns the reply to it. */
+    /** Records a refund, a shipment or a pass that an operator has just asked for. Returns the reply to it. */
     public static Reply.Builder recording(
             Transaction tx, Request request, Verb verb, OrderName order, Reply.Builder reply) {
         // One that is accepted always begins by waiting for its note.
         boolean isNew = !request.getWished() && !reply.getRepeated() && reply.getRefusal() == Refusal.NOT_NOTED;
-        // A pass has recorded its own author, with its wait's name.
-        if (isNew && verb != Verb.PASS && !request.getBy().isEmpty()) {
-            StoredOrder changed = StoredOrder.find(tx, order).orElseThrow();
-            String subject = verb == Verb.REFUND
-                    ? changed.state().refunds.getLast().getId()
-                    : request.getAddShipment().getShipment().getTrackingNumber();
-            Authorship.record(changed, verb, subject, request.getBy());
-        }
         if (isNew && request.getByOperator()) {
             record(tx, Action.newBuilder().setVerb(verb).setOrder(order).setBy(request.getBy()));
         }

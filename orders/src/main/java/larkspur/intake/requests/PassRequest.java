@@ -19,7 +19,12 @@ record PassRequest(Request request) implements OrderChange {
 
     @Override
     public Reply.Builder answer(Transaction tx) {
-        return ActionLog.recording(tx, request, Verb.PASS, order(), Passes.answer(tx, request));
+        return ActionLog.recording(
+                tx,
+                request,
+                Verb.PASS,
+                order(),
+                OrderChange.onOrder(tx, order(), order -> Passes.answer(order, request)));
     }
 
     @Override

@@ -3,8 +3,7 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.changes.Refunds;
-import larkspur.intake.operator.ActionLog;
-import larkspur.intake.recovery.UnlistedChanges;
+import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Order;
@@ -13,10 +12,9 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
-import larkspur.spi.Transaction;
 
 /** Refunds all or part of a charge. */
-record RefundRequest(Request request) implements OrderChange {
+record RefundRequest(Request request) implements KeyedChange {
     @Override
     public OrderName order() {
         return request.getRefund().getOrder();
@@ -34,9 +32,13 @@ record RefundRequest(Request request) implements OrderChange {
     }
 
     @Override
-    public Reply.Builder answer(Transaction tx) {
-        UnlistedChanges.askBeforeChange(tx, order());
-        return ActionLog.recording(tx, request, Verb.REFUND, order(), Refunds.answer(tx, request));
+    public Verb verb() {
+        return Verb.REFUND;
+    }
+
+    @Override
+    public Reply.Builder answer(StoredOrder order) {
+        return Refunds.answer(order, request);
     }
 
     @Override

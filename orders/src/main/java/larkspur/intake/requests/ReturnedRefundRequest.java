@@ -12,7 +12,7 @@ import larkspur.intake.v1.Request;
 import larkspur.spi.Transaction;
 
 /** Passes on the provider's word that a bank has sent a refund back. A node asks again until it is heard. */
-record ReturnedRefundRequest(Request request) implements OrderChange {
+record ReturnedRefundRequest(Request request) implements Hint {
     @Override
     public OrderName order() {
         return request.getReturnedRefund().getOrder();
@@ -20,7 +20,10 @@ record ReturnedRefundRequest(Request request) implements OrderChange {
 
     @Override
     public Reply.Builder answer(Transaction tx) {
-        return Refunds.returned(tx, request.getReturnedRefund());
+        return OrderChange.onOrder(
+                tx,
+                order(),
+                order -> Refunds.returned(order, request.getReturnedRefund().getId()));
     }
 
     @Override
@@ -31,15 +34,5 @@ record ReturnedRefundRequest(Request request) implements OrderChange {
                 ? Optional.of(Storefront.refuse(Refusal.NOT_FOUND))
                 : refund.filter(found -> found.getStatus() != Refund.Status.REFUNDED)
                         .map(Reply.newBuilder()::setRefund);
-    }
-
-    @Override
-    public boolean isWrite() {
-        return false;
-    }
-
-    @Override
-    public boolean awaitsBackup() {
-        return false;
     }
 }

@@ -3,8 +3,7 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.changes.Shipments;
-import larkspur.intake.operator.ActionLog;
-import larkspur.intake.recovery.UnlistedChanges;
+import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
@@ -13,10 +12,9 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.spi.Transaction;
 
 /** Reports a parcel. */
-record ShipmentRequest(Request request) implements OrderChange {
+record ShipmentRequest(Request request) implements KeyedChange {
     @Override
     public OrderName order() {
         return request.getAddShipment().getOrder();
@@ -35,9 +33,13 @@ record ShipmentRequest(Request request) implements OrderChange {
     }
 
     @Override
-    public Reply.Builder answer(Transaction tx) {
-        UnlistedChanges.askBeforeChange(tx, order());
-        return ActionLog.recording(tx, request, Verb.SHIP, order(), Shipments.answer(tx, request));
+    public Verb verb() {
+        return Verb.SHIP;
+    }
+
+    @Override
+    public Reply.Builder answer(StoredOrder order) {
+        return Shipments.answer(order, request);
     }
 
     @Override

@@ -8,7 +8,7 @@ import larkspur.intake.waits.PaymentWaits;
 import larkspur.spi.Transaction;
 
 /** Says that a payment may have an outcome. It is only a hint, since the provider is asked, so a false one confirms nothing. */
-record WakeRequest(OrderName order) implements OrderChange {
+record WakeRequest(OrderName order) implements Hint {
     @Override
     public Reply.Builder answer(Transaction tx) {
         return OrderChange.onOrder(tx, order, stored -> {
@@ -22,15 +22,5 @@ record WakeRequest(OrderName order) implements OrderChange {
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
         return Optional.of(Reply.newBuilder().setOrder(archived));
-    }
-
-    @Override
-    public boolean isWrite() {
-        return false;
-    }
-
-    @Override
-    public boolean awaitsBackup() {
-        return false;
     }
 }

@@ -39,6 +39,7 @@ import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.changes.Shipments;
 import larkspur.intake.changes.Wishes;
@@ -53,9 +54,7 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
-import larkspur.intake.waits.Passes;
 import larkspur.intake.waits.PaymentWaits;
-import larkspur.intake.waits.Timeouts;
 import larkspur.intake.waits.Waits;
 import larkspur.spi.Message;
 import larkspur.spi.Transaction;
@@ -126,7 +125,7 @@ public final class OrderSaga {
         on(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
         onFresh(HoldReleased.class, (order, _) -> advance(order, new Fact.HoldReleased()));
 
-        on(Noted.class, OrderSaga::noted);
+        on(Noted.class, Notes::taken);
         on(RefundAnswered.class, Refunds::answered);
         on(ShipmentNoted.class, Shipments::noted);
 
@@ -250,14 +249,6 @@ public final class OrderSaga {
             order.changeUnseen(state -> state.holdExpiresAt = reserved.holdExpiresAt());
         }
         advance(order, RESERVED);
-    }
-
-    private static void noted(StoredOrder order, Noted noted) {
-        switch (noted.decision()) {
-            case PASSED -> Passes.noted(order, noted.number());
-            case RENEWAL -> Timeouts.renewalNoted(order);
-            default -> Wishes.noted(order, noted.decision());
-        }
     }
 
     /** If the event of a new hold has failed, the order still has the reference of the hold before it, which a charge must not show. */

@@ -19,7 +19,7 @@ import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.AwaitedCheck;
 import larkspur.platform.Feature;
-import larkspur.spi.Bytes;
+import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
@@ -28,6 +28,9 @@ import larkspur.spi.Transactions;
  * that its goods are in stock, or has taken too long to say. So a check can reject an order, but never makes one stuck.
  */
 public final class StockChecks {
+    /** Set to each order's stamp, by which the order finds its row again. Stamps rise with the time at which the checks were asked for. */
+    public static final Timer<AwaitedCheck> AWAITED = new Timer<>(Tables.AWAITED_CHECKS);
+
     private static final int AT_A_TIME = 200;
 
     private final SoldOutSkus soldOut = new SoldOutSkus();
@@ -38,9 +41,10 @@ public final class StockChecks {
             order.publish(placed);
             return;
         }
-        Tables.AWAITED_CHECKS.insert(
+        AWAITED.insert(
                 order.tx(),
-                keyOf(order.ref()),
+                order.ref().stamp(),
+                order.ref().key(),
                 AwaitedCheck.newBuilder()
                         .setPaymentToken(placed.paymentToken())
                         .setAskedElapsedMillis(order.tx().elapsedMillis())
@@ -76,9 +80,9 @@ public final class StockChecks {
     public boolean stopWaiting(Transactions store) {
         List<OrderRef> overdue = new ArrayList<>();
         store.attempt(tx -> {
-            Tables.AWAITED_CHECKS.lenient().scan(tx, ByteString.EMPTY, ByteString.EMPTY, (key, row) -> {
-                OrderRef order = new OrderRef(key.substring(Long.BYTES));
-                boolean due = tx.elapsedMillis() - row.getAskedElapsedMillis() >= CheckWanted.PATIENCE_MILLIS;
+            AWAITED.scan(tx, check -> {
+                OrderRef order = new OrderRef(check.subject());
+                boolean due = tx.elapsedMillis() - check.row().getAskedElapsedMillis() >= CheckWanted.PATIENCE_MILLIS;
                 if (due && UndecidedOrders.find(tx, order) == null) {
                     overdue.add(order);
                 }
@@ -106,27 +110,19 @@ public final class StockChecks {
 
     public static List<OrderRef> awaited(Transaction tx) {
         List<OrderRef> orders = new ArrayList<>();
-        Tables.AWAITED_CHECKS
-                .lenient()
-                .scan(
-                        tx,
-                        ByteString.EMPTY,
-                        ByteString.EMPTY,
-                        (key, _) -> orders.add(new OrderRef(key.substring(Long.BYTES))));
+        AWAITED.scan(tx, check -> orders.add(new OrderRef(check.subject())));
         return orders;
     }
 
     /** A check has its own copy of the basket, and may be sent for as long as this holds, even if its order has been cancelled. */
     public static boolean isUnderWay(StoredOrder order) {
-        return Tables.AWAITED_CHECKS.lenient().get(order.tx(), keyOf(order.ref())) != null;
+        return AWAITED.get(order.tx(), order.ref().stamp(), order.ref().key()) != null;
     }
 
     /** Ends the order's wait, if it is waiting, and returns the only copy of its payment token. */
     public static Optional<String> takeToken(Transaction tx, OrderRef order) {
-        ByteString key = keyOf(order);
-        Optional<AwaitedCheck> row =
-                Optional.ofNullable(Tables.AWAITED_CHECKS.lenient().get(tx, key));
-        row.ifPresent(_ -> Tables.AWAITED_CHECKS.delete(tx, key));
+        Optional<AwaitedCheck> row = Optional.ofNullable(AWAITED.get(tx, order.stamp(), order.key()));
+        row.ifPresent(_ -> AWAITED.cancel(tx, order.stamp(), order.key()));
         return row.map(AwaitedCheck::getPaymentToken);
     }
 
@@ -138,9 +134,5 @@ public final class StockChecks {
         if (state.isUndecided()) {
             order.publish(new OrderPlaced(state.total, order.currency(), token, order.acceptance()));
         }
-    }
-
-    private static ByteString keyOf(OrderRef order) {
-        return Bytes.of(order.stamp()).concat(order.key());
     }
 }

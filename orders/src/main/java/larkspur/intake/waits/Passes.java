@@ -4,15 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
-import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.PackedBasket;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.recovery.Withholding;
 import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Pass;
@@ -23,21 +21,13 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
-import larkspur.spi.Transaction;
 
 /** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
 public final class Passes {
     private Passes() {}
 
-    public static Reply.Builder answer(Transaction tx, Request whole) {
+    public static Reply.Builder answer(StoredOrder order, Request whole) {
         PassWait request = whole.getPassWait();
-        StoredOrder order = StoredOrder.find(tx, request.getOrder()).orElse(null);
-        if (order == null) {
-            return Storefront.notHere(tx, request.getOrder());
-        }
-        if (Withholding.holdsUp(tx, order.ref())) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
-        }
         // The timer may be behind.
         Timeouts.endDueWaits(order);
         Wait wait = named(request.getName(), order.state().waits.getWaitsList()).orElse(null);
@@ -90,24 +80,14 @@ public final class Passes {
         Step before = wait.getTerms().getBefore();
         boolean atPayment = !state.free && (before == Step.PAYMENT || before == Step.DONE);
         ByteString memo = wait.getEnd().toBuilder().clearNote().build().toByteString();
-        order.publish(noteOf(
-                order, Decision.PASSED, place, before == Step.DONE, atPayment ? Step.PAYMENT : Step.SHIPPING, memo));
-    }
-
-    static NoteWanted noteOf(
-            StoredOrder order, Decision decision, int number, boolean mayBeBooked, Step taker, ByteString memo) {
-        OrderState state = order.state();
-        return new NoteWanted(
-                decision,
-                number,
-                order.acceptance(),
-                mayBeBooked,
-                state.total,
-                order.currency(),
-                state.free,
-                List.of(taker),
-                Reason.NO_REASON,
-                memo);
+        Notes.ask(
+                order,
+                Decision.PASSED,
+                Notes.about(order)
+                        .setNumber(place)
+                        .setMayBeBooked(before == Step.DONE)
+                        .addSteps(atPayment ? Step.PAYMENT : Step.SHIPPING)
+                        .setMemo(memo));
     }
 
     public static void noted(StoredOrder order, int place) {

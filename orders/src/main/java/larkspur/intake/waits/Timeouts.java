@@ -10,6 +10,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -59,8 +60,13 @@ public final class Timeouts {
             long renewalDue = order.state().waits.getRenewalDueMillis();
             if (keepsItsHold(order.state()) && renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
                 Waits.changeList(order, list -> list.clearRenewalDueMillis().setRenewalAwaitsNote(true));
-                order.publish(Passes.noteOf(
-                        order, Decision.RENEWAL, order.state().replays.count(), true, Step.PAYMENT, ByteString.EMPTY));
+                Notes.ask(
+                        order,
+                        Decision.RENEWAL,
+                        Notes.about(order)
+                                .setNumber(order.state().replays.count())
+                                .setMayBeBooked(true)
+                                .addSteps(Step.PAYMENT));
             }
             set(order);
         });

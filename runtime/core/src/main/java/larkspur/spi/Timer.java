@@ -3,8 +3,10 @@ package larkspur.spi;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import larkspur.platform.ShardRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Durable timeouts of subjects, as rows that are ordered by when they are due. Only those that are due are read, so there may be any
@@ -23,13 +25,36 @@ public record Timer<M>(Table<M> table) {
         void onTimeout(Transaction tx, ByteString subject, M row);
     }
 
+    /** One row. */
+    public record Timeout<M>(long dueMillis, ByteString subject, M row) {}
+
     /** Replaces the subject's timeout at that very time, and no other. The time must not be negative. */
     public void set(Rows rows, long dueMillis, ByteString subject, M row) {
         table.put(rows, keyOf(dueMillis, subject), row);
     }
 
+    /** The same if the subject has none at that time, which makes the row cheap to delete soon after. */
+    public void insert(Rows rows, long dueMillis, ByteString subject, M row) {
+        table.insert(rows, keyOf(dueMillis, subject), row);
+    }
+
     public void cancel(Rows rows, long dueMillis, ByteString subject) {
         table.delete(rows, keyOf(dueMillis, subject));
+    }
+
+    /** An unreadable row reads as empty. */
+    public @Nullable M get(Rows rows, long dueMillis, ByteString subject) {
+        return table.lenient().get(rows, keyOf(dueMillis, subject));
+    }
+
+    /** Visits the timeouts from the earliest on, until the visitor returns false. An unreadable row reads as empty. */
+    public void scan(Rows rows, Predicate<Timeout<M>> visitor) {
+        table.lenient()
+                .scan(
+                        rows,
+                        ByteString.EMPTY,
+                        ByteString.EMPTY,
+                        (key, row) -> visitor.test(new Timeout<>(Bytes.longAt(key, 0), subjectOf(key), row)));
     }
 
     /**
@@ -39,23 +64,16 @@ public record Timer<M>(Table<M> table) {
      * @return whether more may be due
      */
     public boolean fire(Transactions store, ToLongFunction<Transaction> clock, int most, Handler<M> handler) {
-        record Due<M>(ByteString key, M row) {}
-        List<Due<M>> due = new ArrayList<>();
+        List<Timeout<M>> due = new ArrayList<>();
         store.attempt(tx -> {
             long now = clock.applyAsLong(tx);
-            table.lenient()
-                    .scan(
-                            tx,
-                            ByteString.EMPTY,
-                            ByteString.EMPTY,
-                            (key, row) ->
-                                    Bytes.longAt(key, 0) <= now && due.add(new Due<>(key, row)) && due.size() < most);
+            scan(tx, timeout -> timeout.dueMillis <= now && due.add(timeout) && due.size() < most);
             return true;
         });
-        for (Due<M> timeout : due) {
-            ByteString subject = subjectOf(timeout.key);
+        for (Timeout<M> timeout : due) {
+            ByteString subject = timeout.subject;
             boolean threw = store.attempt(tx -> {
-                        table.delete(tx, timeout.key);
+                        cancel(tx, timeout.dueMillis, subject);
                         if (owns(tx.range(), subject)) {
                             handler.onTimeout(tx, subject, timeout.row);
                         }
@@ -64,9 +82,9 @@ public record Timer<M>(Table<M> table) {
                     .isEmpty();
             if (threw) {
                 store.attempt(tx -> {
-                    table.delete(tx, timeout.key);
+                    cancel(tx, timeout.dueMillis, subject);
                     long later = clock.applyAsLong(tx) + PAUSE_AFTER_A_FAILURE_MILLIS;
-                    while (table.lenient().get(tx, keyOf(later, subject)) != null) {
+                    while (get(tx, later, subject) != null) {
                         later++;
                     }
                     set(tx, later, subject, timeout.row);

@@ -100,21 +100,7 @@ record Plan(
     }
 
     Plan onMachines(List<String> named) {
-        return new Plan(
-                zones,
-                named,
-                repairAfter,
-                shards,
-                serviceNodes,
-                regions,
-                backlogLimit,
-                retryBudget,
-                callTimeout,
-                storage,
-                customers,
-                orders,
-                storm,
-                faults);
+        return with(named, serviceNodes, regions, faults);
     }
 
     /** For a script, which places its own orders and plays its own faults. The services are together. */
@@ -152,30 +138,21 @@ record Plan(
     }
 
     Plan with(Map<String, List<Integer>> servicesApart, List<Fault> kinds) {
-        return new Plan(
-                zones,
-                machines,
-                repairAfter,
-                shards,
-                servicesApart,
-                regions,
-                backlogLimit,
-                retryBudget,
-                callTimeout,
-                storage,
-                customers,
-                orders,
-                storm,
-                kinds);
+        return with(machines, servicesApart, regions, kinds);
     }
 
     Plan with(Regions several) {
+        return with(machines, serviceNodes, several, faults);
+    }
+
+    private Plan with(
+            List<String> named, Map<String, List<Integer>> servicesApart, Regions several, List<Fault> kinds) {
         return new Plan(
                 zones,
-                machines,
+                named,
                 repairAfter,
                 shards,
-                serviceNodes,
+                servicesApart,
                 several,
                 backlogLimit,
                 retryBudget,
@@ -184,7 +161,7 @@ record Plan(
                 customers,
                 orders,
                 storm,
-                faults);
+                kinds);
     }
 
     List<Integer> nodesOf(String service) {
