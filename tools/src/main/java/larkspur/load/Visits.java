@@ -142,7 +142,10 @@ final class Visits {
         List<Visit.Look> looks = looks(random);
         for (Workload.Wait wait : workload.waits()) {
             if (random.nextDouble() < wait.share()) {
-                place.getContentsBuilder().addWaits(wait.terms());
+                long timeout = wait.terms().getTimeoutMillis() - (wait.together() ? dueMicros / 1_000 : 0);
+                place.getContentsBuilder()
+                        .addWaits(wait.terms().toBuilder()
+                                .setTimeoutMillis(wait.together() ? Math.max(1_000, timeout) : timeout));
                 if (random.nextDouble() < wait.passedShare()) {
                     Duration after = Duration.ofMillis(
                             random.nextLong(1 + wait.passedWithin().toMillis()));

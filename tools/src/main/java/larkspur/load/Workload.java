@@ -45,8 +45,11 @@ record Workload(
     /** Singles out a share of the orders, or the one with a number, counted from 1. What is empty or 0 is not used. */
     record Mark(double share, int order, String tokenPrefix, String skuPrefix, String customer, int basketBytes) {}
 
-    /** A wait that a share of the orders have. A share of those are passed within some time of their acceptance, and the rest time out. */
-    record Wait(double share, Contents.Wait terms, double passedShare, Duration passedWithin) {}
+    /** A wait that a share of the orders have. A share of those are passed within some time of their acceptance, and the rest time out.
+     *
+     * @param together the timeout counts from the start of the run, so that all these waits end at about one moment
+     */
+    record Wait(double share, Contents.Wait terms, boolean together, double passedShare, Duration passedWithin) {}
 
     record Step(Duration at, Action action) {}
 

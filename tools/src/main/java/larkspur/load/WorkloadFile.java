@@ -234,7 +234,7 @@ final class WorkloadFile {
     }
 
     private static Workload.Wait waitIn(Field field) {
-        field.only("share", "name", "before", "timeout", "then", "passed_share", "passed_within");
+        field.only("share", "name", "before", "timeout", "together", "then", "passed_share", "passed_within");
         Contents.Wait terms = Contents.Wait.newBuilder()
                 .setName(oneOf(
                         field.get("name"), "[a-z0-9][a-z0-9_-]{0,31}", "a name of small letters, digits and hyphens"))
@@ -247,6 +247,7 @@ final class WorkloadFile {
         return new Workload.Wait(
                 field.get("share").share(),
                 terms,
+                field.get("together").present() && field.get("together").flag(),
                 isPassed ? field.get("passed_share").share() : 0,
                 isPassed ? field.get("passed_within").duration() : Duration.ZERO);
     }
