@@ -55,6 +55,7 @@ tests:
       - {series: 'larkspur_health_finding{instance="a", kind="backup_behind", level="critical"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="backup_lacks_base", level="warning"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="backup_failing", level="warning"}', values: 1x80}
+      - {series: 'larkspur_health_finding{instance="a", kind="old_orders_away", level="warning"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="feed_behind", level="critical"}', values: 1x80}
       - {series: 'larkspur_health_finding{instance="a", kind="feed_partly_on", level="critical"}', values: 1x80}
     promql_expr_test:
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="LarkspurBackupBehind"}', value: 1}
           - {labels: '{alertname="LarkspurBackupLacksBase"}', value: 1}
           - {labels: '{alertname="LarkspurBackupFailing"}', value: 1}
+          - {labels: '{alertname="LarkspurOldOrdersAway"}', value: 1}
           - {labels: '{alertname="LarkspurFeedBehind"}', value: 1}
           - {labels: '{alertname="LarkspurFeedPartlyOn"}', value: 1}
 

@@ -246,6 +246,14 @@ groups:
           summary: "{{ $labels.instance }} has failed to use the backup's store, or has found damage there"
           runbook: docs/runbook.md#backup-behind
 
+      - alert: LarkspurOldOrdersAway
+        expr: max by (instance) (larkspur_health_finding{kind="old_orders_away"})
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks files of old orders, and answers 503 for them"
+          runbook: docs/restore.md#opening-before-old-orders-are-back
+
       - alert: LarkspurFeedBehind
         expr: max(larkspur_health_finding{kind="feed_behind"})
         for: 1m

@@ -850,3 +850,9 @@ A model that wrote none of them compared these with their earlier forms.
 
 The simulation's operator now takes the runbook's step for two lost disks, after 20 s without a leader, and only if two nodes that it has itself started on empty folders are both on hold. Before, such a run stopped unjudged.
 No fault, limit or checker changed. See [the two seeds](stand-ins.md#two-seeds-in-which-no-group-elected-again).
+### Restores that open early
+
+| Change | Why |
+|---|---|
+| `LookUps` allows an open shard's look-ups while a node lacks sealed files after an early restore, and for 10 s afterwards | Such a shard opens with orders undecided, and must ask the providers about them once their files are back. It applies only to runs that restore early, which are all new |
+| `Closing` also waits until no sealed file is absent | Stricter: a file that never comes back now fails the run |

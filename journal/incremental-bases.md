@@ -35,5 +35,4 @@ A file of which both copies are damaged is now missing from every base that shar
 
 ## What is left
 
-A restore still copies every sealed file before its node starts. To take orders sooner, a store would have to open with files absent, fetch them from the backup by name, and answer 503 for reads that need one meanwhile.
-New UUIDv7 keys need none. But snapshots, the scrub, the purge and the next base would each have to wait for those files.
+A restore can now [open before its sealed files are back](opening-early.md).

@@ -234,7 +234,7 @@ public final class Age {
             if (!replica.equals(source)) {
                 link(source, file.name(), replica, file.name());
             }
-            return Stream.of(new SealedFile(replica.disk, CACHE, replica.folder, file.summary));
+            return Stream.of(new SealedFile(replica.disk, CACHE, replica.folder, replica.files.absent, file.summary));
         }));
     }
 

@@ -132,6 +132,10 @@ final class Problem extends RuntimeException {
             case CLOSED ->
                 unavailable(
                         "A shard is closed, since its data is old or may be old. 'larkspur status' says why." + advice);
+            case FILE_ABSENT ->
+                unavailable(
+                        "This needs older orders, whose files the node is still fetching. 'larkspur status' says how much is left."
+                                + advice);
         };
     }
 

@@ -82,6 +82,7 @@ public final class Backup {
     private final Supplier<Settings> clusterSettings;
     private final RemountWatch remounts;
     private final PlaceTrials trials;
+    private final SealedFileRestore sealedFiles;
     private StoreWorker segments;
     private StoreWorker bulk;
     private final AtomicInteger chains = new AtomicInteger();
@@ -115,6 +116,7 @@ public final class Backup {
         this.shape = shape;
         this.clusterSettings = clusterSettings;
         this.trials = new PlaceTrials(world, setup, secret);
+        this.sealedFiles = new SealedFileRestore(world.loop(), stores.absentFiles(), setup, secret);
         this.remounts = new RemountWatch(world.loop(), setup.segments(), setup.open(), this::startOver);
         renewWorkers();
     }
@@ -292,7 +294,8 @@ public final class Backup {
                         .map(Shipper::lag)
                         .max(Duration::compareTo)
                         .orElse(Duration.ZERO);
-        return NodeReport.Backup.newBuilder()
+        return sealedFiles
+                .status()
                 .setStore(settings.store().place())
                 .setLagMillis(lag.toMillis())
                 .setGroupsWithoutBase(

@@ -94,6 +94,20 @@ record BaseFolder(BackupFiles files, String path) {
         return sound;
     }
 
+    /** Throws unless the store lists a copy of each part of these located files. It reads none. */
+    void requirePresent(List<BaseManifest.File> located) throws IOException {
+        Set<String> listed = new HashSet<>();
+        for (String home :
+                located.stream().map(BaseManifest.File::getHome).distinct().toList()) {
+            files.store().list(home).forEach(name -> listed.add(BackupFiles.originalOf(name)));
+        }
+        for (String part : partsOf(located)) {
+            if (!listed.contains(part)) {
+                throw new DamagedBackup(part + " is missing");
+            }
+        }
+    }
+
     /**
      * Reads parts in a circle until it has read all, or that many bytes, and mends those with one bad copy. It throws if both are bad.
      *

@@ -71,7 +71,10 @@ final class BaseWriter {
             abandon();
         }
         seekInherited(chain.folder(), stored);
-        if (attempt == null && isDue(stored) && to.copying().add(group)) {
+        if (attempt == null
+                && isDue(stored)
+                && !tail.lacksFiles()
+                && to.copying().add(group)) {
             attempt = new Attempt(chain, nextSegment, stored);
             attempt.awaitCheckpoint(stored.getLast().getIndex());
         }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import larkspur.backup.v1.BaseManifest;
 import larkspur.backup.v1.EntryId;
@@ -17,8 +19,11 @@ import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.replication.LogTail;
 import larkspur.replication.RestoredStore;
+import larkspur.replication.v1.FilesElsewhere;
 import larkspur.spi.v1.BackupEnd;
+import larkspur.storage.AbsentList;
 import larkspur.storage.Position;
+import larkspur.storage.SealedName;
 import org.jspecify.annotations.Nullable;
 
 /** Loads one group's base into a folder, and applies the entries that follow. All methods block. */
@@ -61,8 +66,12 @@ final class GroupReplay implements AutoCloseable {
         this.marks = EventMarks.NONE.with(store::get);
     }
 
-    private static void load(BaseFolder base, Disk disk, String folder, Executor readers) throws IOException {
-        List<BaseManifest.File> files = base.locate(base.readManifest());
+    private void load(BaseFolder base, Disk disk, String folder, Executor readers) throws IOException {
+        Map<Boolean, List<BaseManifest.File>> byIsLeft = base.locate(base.readManifest()).stream()
+                .collect(
+                        Collectors.partitioningBy(file -> choice.early().isPresent() && SealedName.is(file.getName())));
+        leaveInBackup(base, byIsLeft.getOrDefault(true, List.of()), disk, folder);
+        List<BaseManifest.File> files = byIsLeft.getOrDefault(false, List.of());
         ReadAhead<byte[]> parts = new ReadAhead<>(
                 readers,
                 BaseFolder.partsOf(files).stream()
@@ -74,6 +83,17 @@ final class GroupReplay implements AutoCloseable {
                 }
                 target.sync();
             }
+        }
+    }
+
+    private void leaveInBackup(BaseFolder base, List<BaseManifest.File> files, Disk disk, String folder)
+            throws IOException {
+        if (!files.isEmpty()) {
+            base.requirePresent(files);
+            FilesElsewhere.Builder left =
+                    FilesElsewhere.newBuilder().setSource(choice.early().orElseThrow());
+            files.forEach(file -> left.addFilesBuilder().setName(file.getName()).setPlace(file.toByteString()));
+            AbsentList.write(disk, folder, left.build());
         }
     }
 

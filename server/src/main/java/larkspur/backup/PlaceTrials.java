@@ -99,12 +99,7 @@ final class PlaceTrials {
                     seal().open(message.getSealedPlace().toByteArray())
                             .orElseThrow(() -> new InvalidProtocolBufferException("a place under another secret")));
             answers.put(id, PlaceTrial.newBuilder().setId(id).build());
-            StoreAddress address = new StoreAddress(
-                    place.getPlace(),
-                    place.getEndpoint(),
-                    place.getRegion(),
-                    place.getAccessKey(),
-                    place.getSecretKey());
+            StoreAddress address = Places.addressOf(place);
             tryHere(address, world.random().nextLong(), objection -> {
                 answers.put(
                         id,
@@ -134,13 +129,7 @@ final class PlaceTrials {
         private Optional<String> objection = Optional.empty();
 
         Inquiry(StoreAddress address, Collection<Integer> nodes, Consumer<Optional<String>> then) {
-            PlaceTrial.Place place = PlaceTrial.Place.newBuilder()
-                    .setPlace(address.place())
-                    .setEndpoint(address.endpoint())
-                    .setRegion(address.region())
-                    .setAccessKey(address.accessKey())
-                    .setSecretKey(address.secretKey())
-                    .build();
+            PlaceTrial.Place place = Places.of(address);
             this.question = PlaceTrial.newBuilder()
                     .setId(world.random().nextLong())
                     .setSealedPlace(ByteString.copyFrom(seal().closeRepeatably(place.toByteArray())))

@@ -62,6 +62,7 @@ public enum Alarm {
     BACKUP_BEHIND(CRITICAL, "runbook.md#backup-behind"),
     BACKUP_LACKS_BASE(WARNING, "runbook.md#backup-behind"),
     BACKUP_FAILING(WARNING, "runbook.md#backup-behind"),
+    OLD_ORDERS_AWAY(WARNING, "restore.md#opening-before-old-orders-are-back"),
 
     // The archive and erasure.
     ARCHIVE_FAILING(CRITICAL, "runbook.md#archive-failing"),

@@ -110,6 +110,14 @@ public final class NodeChecks {
     }
 
     private static void judgeBackup(NodeReport.Backup backup, Findings findings) {
+        if (backup.getAbsentBytes() > 0) {
+            findings.raise(Alarm.OLD_ORDERS_AWAY, "Nodes have yet to fetch {count} MiB of old orders.")
+                    .setCount(Math.ceilDiv(backup.getAbsentBytes(), 1 << 20))
+                    .setDetail(
+                            backup.getAbsentTrouble().isEmpty()
+                                    ? "Requests that need them get 503."
+                                    : backup.getAbsentTrouble());
+        }
         if (backup.getStore().isEmpty()) {
             findings.raise(
                     Alarm.NO_BACKUP,

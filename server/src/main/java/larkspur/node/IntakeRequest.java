@@ -136,6 +136,7 @@ final class IntakeRequest implements Asker<Reply> {
                     case OVERLOADED -> Undecided.OVERLOADED;
                     case UNAVAILABLE -> Undecided.UNAVAILABLE;
                     case CLOSED -> Undecided.CLOSED;
+                    case FILE_ABSENT -> Undecided.FILE_ABSENT;
                 });
     }
 }

@@ -48,6 +48,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.PaymentWaits;
+import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.RecoveryRow;
@@ -120,13 +121,23 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public void take(Transaction tx, Reversal refund) {
-        OrderRef.parse(refund.customer(), refund.reference())
-                // The list also has the refunds of other clusters.
-                .filter(order -> isStored(tx, order) || mayBeArchived(tx, order))
-                .ifPresent(order -> {
-                    UndecidedOrders.take(tx, order, note -> note.addReturnedRefunds(refund.effect()));
-                    takeForLostChanges(tx, order);
-                });
+        OrderRef.parse(refund.customer(), refund.reference()).ifPresent(order -> {
+            try {
+                if (!isOwn(tx, order)) {
+                    return;
+                }
+                takeForLostChanges(tx, order);
+            } catch (FileAbsent _) {
+                // The list is as long as the history, so the shard opens without waiting for its files.
+                UndecidedOrders.take(tx, order, note -> note.setMayBeForeign(true));
+            }
+            UndecidedOrders.take(tx, order, note -> note.addReturnedRefunds(refund.effect()));
+        });
+    }
+
+    /** The list of returned refunds also has those of other clusters. */
+    private static boolean isOwn(Transaction tx, OrderRef order) {
+        return isStored(tx, order) || mayBeArchived(tx, order);
     }
 
     private static void take(Transaction tx, OrderRef order, ListedCall call) {
@@ -152,14 +163,14 @@ public final class OrderRecovery implements RecoveryRules {
                 ListedOrders.askArchive(tx, order, call, key);
                 // The shard knew all such calls of an order that it had archived, so this one is very likely lost.
                 if (forward && hasKey) {
-                    claimKey(tx, order, key);
+                    claimKeyNowOrLater(tx, order, key);
                 }
             }
         } else if (hasKey) {
             if (!isStored(tx, order)) {
                 bringBack(tx, order, call.amount(), call.currency(), key);
             }
-            claimKey(tx, order, key);
+            claimKeyNowOrLater(tx, order, key);
         }
     }
 
@@ -204,6 +215,35 @@ public final class OrderRecovery implements RecoveryRules {
         return backup.getEndMillis() == 0
                 || Math.abs(acceptedAt - backup.getEndMillis()) <= LAST_SECONDS.toMillis()
                 || acceptedAt >= backup.getBeforeMillis() - LAST_SECONDS.toMillis();
+    }
+
+    /** The lost orders' keys lie all over the sealed files, so the shard opens without waiting for those. See journal/opening-early.md. */
+    private static void claimKeyNowOrLater(Transaction tx, OrderRef order, ByteString key) {
+        try {
+            claimKey(tx, order, key);
+        } catch (FileAbsent _) {
+            UndecidedOrders.setUnchecked(tx, order, key);
+        }
+    }
+
+    @Override
+    public void finishTaking(Transaction tx, ByteString subject) {
+        OrderRef order = new OrderRef(subject);
+        RecoveryNote note = UndecidedOrders.find(tx, order);
+        if (note == null) {
+            return;
+        }
+        if (!note.getUncheckedKey().isEmpty()) {
+            claimKey(tx, order, note.getUncheckedKey());
+            UndecidedOrders.setChecked(tx, order, note.getUncheckedKey());
+        }
+        if (note.getMayBeForeign()) {
+            if (isOwn(tx, order)) {
+                takeForLostChanges(tx, order);
+            } else {
+                UndecidedOrders.remove(tx, order);
+            }
+        }
     }
 
     /** Two orders have one key if the copy holds an order that the cluster dropped, or if two copies have run. */
@@ -277,21 +317,45 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public Optional<ByteString> takeUnfinished(Transaction tx, ByteString from) {
-        List<ByteString> orders = new ArrayList<>();
-        OrderLayout.ROWS.scan(
-                tx, ByteString.EMPTY, from, (key, _) -> orders.add(key) && orders.size() < ORDERS_AT_A_TIME);
-        orders.stream()
-                .map(OrderRef::new)
-                .filter(order -> !isFinished(tx, order))
-                .forEach(order -> UndecidedOrders.take(tx, order, note -> note));
+        boolean takesAll = RecoveryRow.read(tx).getRestartsStreams();
+        if (!takesAll && !UndecidedOrders.hasUncheckedKeys(tx)) {
+            return Optional.empty();
+        }
+        // Only finished orders are sealed, so an empty span of time leaves none of the others out.
+        List<ByteString> orders = tx.readingBetween(Long.MAX_VALUE, Long.MIN_VALUE, () -> {
+            List<ByteString> keys = new ArrayList<>();
+            OrderLayout.ROWS.scan(
+                    tx, ByteString.EMPTY, from, (key, _) -> keys.add(key) && keys.size() < ORDERS_AT_A_TIME);
+            return keys;
+        });
+        orders.forEach(key -> takeIfUnfinished(tx, new OrderRef(key), takesAll));
         return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
     }
 
-    private static boolean isFinished(Transaction tx, OrderRef order) {
+    /** An unfinished order whose key a listed one has too must not go on, though the row that would have named it is absent. */
+    private static void takeIfUnfinished(Transaction tx, OrderRef order, boolean takesAll) {
+        OrderState state;
         try {
-            return StoredOrder.get(tx, order).state().isFinished();
+            state = StoredOrder.get(tx, order).state();
         } catch (UnreadableException _) {
-            return false;
+            // It is shown to nobody, and calls no provider.
+            if (takesAll) {
+                UndecidedOrders.take(tx, order, note -> note);
+            }
+            return;
+        }
+        if (state.isFinished()) {
+            return;
+        }
+        if (!state.keyDigest.isEmpty()
+                && UndecidedOrders.isUnchecked(tx, ClientKeys.nameOf(order.key(), state.keyDigest))) {
+            UndecidedOrders.take(
+                    tx,
+                    order,
+                    note -> note.setKeyContested(
+                            note.getKeyContested() || note.getUncheckedKey().isEmpty()));
+        } else if (takesAll) {
+            UndecidedOrders.take(tx, order, note -> note);
         }
     }
 

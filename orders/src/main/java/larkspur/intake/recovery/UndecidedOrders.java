@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import larkspur.events.OrderRef;
+import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.spi.Bytes;
@@ -20,6 +21,9 @@ public final class UndecidedOrders {
     private static final ByteString AWAITED = Bytes.ofByte('w');
     /** By the name of a key that two of them have. */
     private static final ByteString CLAIMS = Bytes.ofByte('k');
+
+    /** By the name of a key that could not be looked up yet, and then the order that a provider has listed with it. */
+    private static final ByteString UNCHECKED_KEYS = Bytes.ofByte('u');
 
     private UndecidedOrders() {}
 
@@ -91,6 +95,30 @@ public final class UndecidedOrders {
     /** Whether two orders have this key, and one that is still undecided may yet take it from the other. */
     public static boolean mayChangeHands(Transaction tx, ByteString key) {
         return any(tx) && Tables.RECOVERY.get(tx, CLAIMS.concat(key)) != null;
+    }
+
+    /** Whether an undecided order has this key, of which the shard can't tell yet whether another has it too. */
+    public static boolean isUnchecked(Transaction tx, ByteString key) {
+        return any(tx)
+                && !scan(tx, UNCHECKED_KEYS.concat(key), ByteString.EMPTY, 1).isEmpty();
+    }
+
+    static boolean hasUncheckedKeys(Transaction tx) {
+        return isUnchecked(tx, ByteString.EMPTY);
+    }
+
+    static void setUnchecked(Transaction tx, OrderRef order, ByteString digest) {
+        take(tx, order, note -> note.setUncheckedKey(digest));
+        Tables.RECOVERY.put(tx, rowOfUnchecked(order, digest), RecoveryNote.getDefaultInstance());
+    }
+
+    static void setChecked(Transaction tx, OrderRef order, ByteString digest) {
+        take(tx, order, RecoveryNote.Builder::clearUncheckedKey);
+        Tables.RECOVERY.delete(tx, rowOfUnchecked(order, digest));
+    }
+
+    private static ByteString rowOfUnchecked(OrderRef order, ByteString digest) {
+        return UNCHECKED_KEYS.concat(ClientKeys.nameOf(order.key(), digest)).concat(order.key());
     }
 
     /** Returns whether no order has made a better claim to the key. */

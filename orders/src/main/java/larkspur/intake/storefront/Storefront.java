@@ -64,6 +64,9 @@ public final class Storefront {
     public Reply.Builder place(Transaction tx, Request whole) {
         PlaceOrder request = whole.getPlace();
         ClientKeys.Key key = ClientKeys.keyOf(request);
+        if (UndecidedOrders.isUnchecked(tx, key.row())) {
+            return refuse(Refusal.NOT_RECONCILED);
+        }
         // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
         KeyRow used = ClientKeys.find(tx, key, request.getIdempotencyKey());
         if (used != null) {

@@ -49,8 +49,11 @@ public interface RecoveryRules extends Recoverable {
      */
     Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted);
 
-    /** Takes some of the subjects that are not finished, since another service may have forgotten them, and returns where to go on. */
+    /** Takes some of the subjects that are not finished, if another service may have forgotten them or no row can name them yet, and returns where to go on. */
     Optional<ByteString> takeUnfinished(Transaction tx, ByteString from);
+
+    /** Does what an absent file has put off when the subject was taken, or throws. The providers are asked only afterwards. */
+    default void finishTaking(Transaction tx, ByteString subject) {}
 
     /** The other services' outage clocks as they were last heard, by service number. */
     Map<Integer, OutageClock> outageClocks(Transaction tx);

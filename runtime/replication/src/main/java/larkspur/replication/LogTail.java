@@ -96,6 +96,11 @@ public final class LogTail {
         return rows.checkpoint().index() >= index;
     }
 
+    /** Whether sealed files have yet to come back, so that a copy would not be whole. */
+    public boolean lacksFiles() {
+        return rows.database().lacksFiles();
+    }
+
     /** Calls back with a copy of the last checkpoint, or with nothing if the disk has no room for its names. */
     public void export(Consumer<Optional<StoreExport>> then) {
         StoreExport export = new StoreExport(host.machine);

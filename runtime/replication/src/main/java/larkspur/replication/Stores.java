@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
+import larkspur.storage.AbsentFiles;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,9 @@ public interface Stores {
 
     /** Whether the disk could take the largest store once more. The halves of a fork share files only until each has merged its own. */
     boolean hasRoomToFork();
+
+    /** The sealed files that this node's replicas have yet to get. */
+    AbsentFiles absentFiles();
 
     /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */
     boolean refusesNewStores();

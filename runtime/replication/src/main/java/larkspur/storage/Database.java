@@ -50,6 +50,11 @@ public interface Database extends AutoCloseable {
         return 0;
     }
 
+    /** Whether it has {@link AbsentFiles}. Its exports then lack them too. It does not block. */
+    default boolean lacksFiles() {
+        return false;
+    }
+
     /** Starts a merge that had to be put off, if it can be done now. It does not block, and throws if a merge has left its files in doubt. */
     void retryMerges();
 
@@ -82,6 +87,10 @@ public interface Database extends AutoCloseable {
 
         /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
         Position lastCheckpoint(String folder);
+
+        default AbsentFiles absentFiles() {
+            return new AbsentFiles();
+        }
 
         /** What merges need of so much room. It does not block. */
         default MergeRoom roomForMerges(long spareBytes) {

@@ -23,11 +23,14 @@ final class FileSet implements AutoCloseable {
     /** Whoever reads files holds its read lock, so that none is closed meanwhile. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
+    final AbsentList absent = new AbsentList();
+
     private volatile List<SortedFile> files;
     private volatile SealedRuns sealed;
     private volatile Manifest manifest;
     private volatile BitSet tables;
     private long lastNumber;
+    private boolean closed;
     private volatile boolean inDoubt;
 
     FileSet(Disk disk, IndexCache cache, String folder, Manifest manifest) {
@@ -36,7 +39,7 @@ final class FileSet implements AutoCloseable {
         this.folder = folder;
         this.manifest = manifest;
         this.lastNumber = manifest.number();
-        this.sealed = SealedRuns.read(disk, cache, folder, manifest);
+        this.sealed = SealedRuns.read(disk, cache, folder, manifest, absent);
         List<SortedFile> opened = new ArrayList<>();
         try {
             manifest.files().forEach(entry -> opened.add(entry.open(disk, cache, folder)));
@@ -127,12 +130,43 @@ final class FileSet implements AutoCloseable {
     /** Gives a finished file its sealed name, unless the set has a file of that name. It is not yet part of the set. */
     SealedFile adopt(String path, SealedFile.Summary summary) {
         if (sealed.names.contains(summary.name())) {
+            arrive(summary.name(), () -> disk.rename(path, folder + "/" + summary.name()));
             disk.delete(path);
         } else {
             disk.delete(folder + "/" + summary.name());
             disk.rename(path, folder + "/" + summary.name());
         }
-        return new SealedFile(disk, cache, folder, summary);
+        return new SealedFile(disk, cache, folder, absent, summary);
+    }
+
+    /** Links a sound sealed file from another folder, if it is still absent. */
+    void receive(String from, String name) {
+        arrive(name, () -> disk.link(from + "/" + name, folder + "/" + name));
+    }
+
+    private synchronized void arrive(String name, Runnable placing) {
+        if (!closed && absent.has(name)) {
+            // An earlier try may have failed halfway.
+            disk.delete(folder + "/" + name);
+            placing.run();
+            absent.remove(name);
+            deleteListIfNoneIsAbsent();
+        }
+    }
+
+    /** It holds the keys to the files' source. */
+    private void deleteListIfNoneIsAbsent() {
+        if (absent.isEmpty()) {
+            disk.delete(folder + "/" + AbsentList.NAME);
+        }
+    }
+
+    /** The sealed files that the folder has, and the list of any others. */
+    Set<String> sealedNamesOnDisk() {
+        return Stream.concat(
+                        sealed.names.stream().filter(name -> !absent.has(name)),
+                        Stream.of(AbsentList.NAME).filter(_ -> !absent.isEmpty()))
+                .collect(Collectors.toSet());
     }
 
     /** Deletes those of the files whose names the set does not have. */
@@ -257,6 +291,10 @@ final class FileSet implements AutoCloseable {
         tables = tablesIn(next);
         disk.delete(folder + "/" + earlier.name());
         deleteList(earlier, later);
+        if (!earlier.runs().equals(list) && !absent.isEmpty()) {
+            absent.retain(runs.names);
+            deleteListIfNoneIsAbsent();
+        }
     }
 
     private Optional<Manifest.Entry> writeList(SealedRuns runs) {
@@ -280,7 +318,11 @@ final class FileSet implements AutoCloseable {
         if (!Manifest.read(disk, folder).equals(Optional.of(manifest))) {
             throw new Corruption("The manifest in " + folder + " is missing, or is not the one that was written");
         }
-        var _ = SealedRuns.read(disk, cache, folder, manifest);
+        AbsentList found = new AbsentList();
+        var _ = SealedRuns.read(disk, cache, folder, manifest, found);
+        if (found.sizeBytes() > absent.sizeBytes()) {
+            throw new Corruption("A sealed file that had come back to " + folder + " is missing");
+        }
     }
 
     long spareBytes() {
@@ -306,13 +348,16 @@ final class FileSet implements AutoCloseable {
                 target,
                 Stream.concat(
                                 manifest.fileNames().stream(),
-                                sealed.names.stream().sorted())
+                                sealedNamesOnDisk().stream().sorted())
                         .toList());
         manifest.write(disk, target);
     }
 
     @Override
     public void close() {
+        synchronized (this) {
+            closed = true;
+        }
         files.forEach(SortedFile::close);
         sealed.files().forEach(SealedFile::retire);
     }

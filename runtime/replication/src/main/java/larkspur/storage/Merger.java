@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import larkspur.platform.FileAbsent;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -300,6 +301,9 @@ final class Merger {
                 }
                 return true;
             } catch (CancellationException _) {
+                return false;
+            } catch (FileAbsent absent) {
+                warnOnce(String.valueOf(absent.getMessage()));
                 return false;
             } catch (StorageFailure unwritten) {
                 if (unwritten instanceof Corruption || files.isInDoubt()) {

@@ -54,8 +54,9 @@ final class Scrub {
         try {
             Set<String> all = files.sealed().names;
             if (offset == 0 || !all.contains(name)) {
-                Optional<String> next =
-                        all.stream().filter(other -> other.compareTo(name) > 0).min(Comparator.naturalOrder());
+                Optional<String> next = all.stream()
+                        .filter(other -> other.compareTo(name) > 0 && !files.absent.has(other))
+                        .min(Comparator.naturalOrder());
                 if (next.isEmpty()) {
                     return false;
                 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import larkspur.platform.Disk;
+import larkspur.platform.FileAbsent;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class SealedFile {
     private final Disk disk;
     private final IndexCache cache;
     private final String folder;
+    private final AbsentList absent;
     private volatile @Nullable SortedFile opened;
     /** What an opening in the background met. The read that asked for it throws this, and the next tries again. */
     private volatile @Nullable StorageFailure failure;
@@ -61,7 +63,8 @@ final class SealedFile {
     private volatile boolean used;
     private boolean retired;
 
-    SealedFile(Disk disk, IndexCache cache, String folder, Summary summary) {
+    SealedFile(Disk disk, IndexCache cache, String folder, AbsentList absent, Summary summary) {
+        this.absent = absent;
         this.disk = disk;
         this.cache = cache;
         this.folder = folder;
@@ -81,6 +84,9 @@ final class SealedFile {
         if (file != null) {
             return file;
         }
+        if (absent.want(summary.name, mayWait)) {
+            throw new FileAbsent(folder + "/" + summary.name);
+        }
         StorageFailure found = failure;
         if (found != null) {
             failure = null;
@@ -95,7 +101,7 @@ final class SealedFile {
     /** Opens it and runs some reads, only to fill the caches. Any thread may call this at any time. */
     synchronized void fetch(Consumer<SortedFile> reads) {
         try {
-            if (!retired) {
+            if (!retired && (opened != null || !absent.has(summary.name))) {
                 reads.accept(openNow());
             }
         } catch (StorageFailure found) {

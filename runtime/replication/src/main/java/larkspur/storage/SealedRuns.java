@@ -5,7 +5,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -49,8 +48,8 @@ final class SealedRuns {
                 .toList();
     }
 
-    /** Throws {@link Corruption} if the list is damaged, or a file that it names is missing. It opens none of those. */
-    static SealedRuns read(Disk disk, IndexCache cache, String folder, Manifest manifest) {
+    /** Throws {@link Corruption} if the list is damaged, or a file that it names is missing and may not be absent. It opens none of those. */
+    static SealedRuns read(Disk disk, IndexCache cache, String folder, Manifest manifest, AbsentList absent) {
         if (manifest.runs().isEmpty()) {
             return NONE;
         }
@@ -71,23 +70,13 @@ final class SealedRuns {
             boolean isFinal = list.get() != 0;
             List<SealedFile> files = new ArrayList<>();
             for (int filesLeft = list.getInt(); filesLeft > 0; filesLeft--) {
-                files.add(new SealedFile(disk, cache, folder, SealedFile.Summary.read(list)));
+                files.add(new SealedFile(disk, cache, folder, absent, SealedFile.Summary.read(list)));
             }
             runs.add(new SealedRun(files, listed, isFinal));
         }
         SealedRuns read = new SealedRuns(runs);
-        read.requireFiles(disk, folder);
+        absent.load(disk, folder, read);
         return read;
-    }
-
-    private void requireFiles(Disk disk, String folder) {
-        Set<String> present = new HashSet<>(disk.list(folder));
-        files().map(SealedFile::name)
-                .filter(name -> !present.contains(name))
-                .findFirst()
-                .ifPresent(name -> {
-                    throw new Corruption("The sealed file " + folder + "/" + name + " is missing");
-                });
     }
 
     /** It is durable on return. */

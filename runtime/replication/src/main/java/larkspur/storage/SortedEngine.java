@@ -11,6 +11,7 @@ public final class SortedEngine implements Database.Engine {
     private final Merges merges;
     private final Sealing sealing;
     private final IndexCache cache;
+    private final AbsentFiles absentFiles = new AbsentFiles();
 
     /** With one thread for all merges, which must run its tasks one after another. */
     public SortedEngine(Disk disk, Executor merges) {
@@ -37,9 +38,9 @@ public final class SortedEngine implements Database.Engine {
         try {
             Manifest manifest = Manifest.read(disk, folder).orElseGet(() -> create(folder));
             FileSet files = new FileSet(disk, cache, folder, manifest);
-            manifest.deleteOtherFiles(disk, folder, files.sealed().names);
+            manifest.deleteOtherFiles(disk, folder, files.sealedNamesOnDisk());
             files.recordFingerprints();
-            return new SortedDatabase(files, merges, sealing, onDamage);
+            return new SortedDatabase(files, merges, sealing, absentFiles, onDamage);
         } catch (Corruption damage) {
             onDamage.run();
             throw damage;
@@ -63,6 +64,11 @@ public final class SortedEngine implements Database.Engine {
         if (disk.list(folder).stream().anyMatch(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))) {
             throw new Corruption("The rows in " + folder + " are damaged: the manifest is missing");
         }
+    }
+
+    @Override
+    public AbsentFiles absentFiles() {
+        return absentFiles;
     }
 
     @Override
@@ -99,10 +105,13 @@ public final class SortedEngine implements Database.Engine {
     private void verify(String folder, boolean sealedToo, Runnable onDamage) {
         try {
             Optional<Manifest> manifest = Manifest.read(disk, folder);
-            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, cache, folder, found))
+            AbsentList absent = new AbsentList();
+            SealedRuns runs = manifest.map(found -> SealedRuns.read(disk, cache, folder, found, absent))
                     .orElse(SealedRuns.NONE);
             if (sealedToo) {
-                runs.files().forEach(file -> SealedName.verify(disk, folder, file.name()));
+                runs.files()
+                        .filter(file -> !absent.has(file.name()))
+                        .forEach(file -> SealedName.verify(disk, folder, file.name()));
             }
             for (Manifest.Entry entry : manifest.map(Manifest::files).orElse(List.of())) {
                 try (SortedFile file = entry.open(disk, cache, folder)) {

@@ -182,6 +182,11 @@ public final class StoreFolder {
         return disk.spareBytes(STORES);
     }
 
+    /** Deletes the files that were on their way to a store when the node stopped. */
+    public static void deleteArrivals(Disk disk) {
+        disk.list(Arrival.FOLDER).forEach(name -> new Arrival(disk, name).close());
+    }
+
     /** The stores that have a folder. */
     public static List<String> stores(Disk disk) {
         return disk.list(STORES).stream().filter(StoreFolder::isNameOfAStore).toList();

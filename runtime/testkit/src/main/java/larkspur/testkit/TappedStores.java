@@ -17,6 +17,7 @@ import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.LogPosition;
+import larkspur.storage.AbsentFiles;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +162,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public boolean hasForkCommitted(GroupId child) {
         return real.hasForkCommitted(child);
+    }
+
+    @Override
+    public AbsentFiles absentFiles() {
+        return real.absentFiles();
     }
 
     @Override

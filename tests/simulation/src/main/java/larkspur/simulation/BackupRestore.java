@@ -12,7 +12,8 @@ import larkspur.load.v1.SeenOrder;
 /** A seed's restore from the continuous backup, of its latest state or that before a time. */
 record BackupRestore(World world, long beforeMillis) {
     void play(Runnable recovery) {
-        var choice = new Restore.Choice(Optional.empty(), beforeMillis, this::skipWhatTheStoreDamaged);
+        var choice = new Restore.Choice(
+                Optional.empty(), beforeMillis, this::skipWhatTheStoreDamaged, world.backups.earlySource());
         List<SeenOrder> promised = promised();
         world.story.tell("the backup is restored"
                 + (beforeMillis == Long.MAX_VALUE ? "" : " to " + Instant.ofEpochMilli(beforeMillis)));
@@ -21,6 +22,7 @@ record BackupRestore(World world, long beforeMillis) {
         world.splits.repeat();
         if (!promised.isEmpty()) {
             world.awaitRecovery();
+            world.simulation.runUntil(() -> !world.backups.areFilesAbsent(), Duration.ofMinutes(3));
             promised.forEach(this::requireWhole);
             world.story.count("orders that backup-wait kept", promised.size());
         }

@@ -42,6 +42,7 @@ final class BackupStore implements ObjectStore {
     private final Set<String> damaged = new HashSet<>();
     private final Set<Integer> barred = new HashSet<>();
     private final Map<Object, String> uploads = new LinkedHashMap<>();
+    private BooleanSupplier withholdsParts = () -> false;
     private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
@@ -72,6 +73,11 @@ final class BackupStore implements ObjectStore {
     /** The node can't reach the store, if it opens it from now on. */
     void bar(int node) {
         barred.add(node);
+    }
+
+    /** A read of a base's part fails whenever this says so. */
+    void withholdParts(BooleanSupplier now) {
+        withholdsParts = now;
     }
 
     void refuseBases() {
@@ -200,6 +206,9 @@ final class BackupStore implements ObjectStore {
     @Override
     public byte[] read(String name, int offset, int length) throws IOException {
         requireUp();
+        if (name.contains("/part-") && withholdsParts.getAsBoolean()) {
+            throw new IOException("Connection reset");
+        }
         byte[] file = files.get(name);
         if (file == null) {
             throw new NoSuchFileException(name);

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -11,11 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import larkspur.archive.StoreAddress;
 import larkspur.backup.BackupFiles;
 import larkspur.backup.Restore;
+import larkspur.backup.SealedFileRestore;
 import larkspur.load.history.Micros;
+import larkspur.platform.ClusterSecret;
 import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
 import larkspur.testkit.SimulatedDisk;
@@ -24,6 +31,9 @@ import larkspur.testkit.SimulatedDisk;
 final class Backups {
     /** A simulator executes a late call after 30 s at most, and a packet or a request is delayed for less than that. */
     static final Duration UNTIL_ALL_IS_QUIET = Duration.ofSeconds(35);
+
+    private static final ByteString SOURCE = SealedFileRestore.sourceOf(
+            StoreAddress.ofFolder("/backup"), ClusterSecret.of(Fleet.CLUSTER_SECRET), Fleet.CLUSTER_SECRET);
 
     /** Every node's disk at one instant. */
     record Copy(long micros, SortedMap<Integer, SimulatedDisk> disks) {}
@@ -39,8 +49,10 @@ final class Backups {
     /** Those that run, each with the index of its fork. */
     private final Map<Fleet, Integer> unannouncedTwins = new HashMap<>();
 
+    private final SortedSet<Long> absentMicros = new TreeSet<>();
     private final Runnable founders;
     private Duration downtime = UNTIL_ALL_IS_QUIET;
+    private Optional<Supplier<Duration>> failingAfterEarlyStart = Optional.empty();
 
     Backups(World world) {
         this.world = world;
@@ -51,6 +63,37 @@ final class Backups {
 
     Forks forks() {
         return new Forks(List.copyOf(forks), fleet.closures(), world.plan);
+    }
+
+    /** From now on a seed's restores leave the sealed files in the backup, which fails to give most of them for some time after the start. */
+    void openEarly(Supplier<Duration> failing) {
+        failingAfterEarlyStart = Optional.of(failing);
+    }
+
+    Optional<ByteString> earlySource() {
+        return Optional.of(SOURCE).filter(_ -> failingAfterEarlyStart.isPresent());
+    }
+
+    private void watchAbsentFiles() {
+        world.simulation.loop().schedule(Duration.ofSeconds(1), () -> {
+            if (areFilesAbsent()) {
+                story.count("seconds in which sealed files were absent", 1);
+                absentMicros.add(story.micros());
+            }
+            watchAbsentFiles();
+        });
+    }
+
+    /** Whether an open shard may still have been deciding orders that had waited for a file. It tries them every five seconds. */
+    boolean mayAwaitFiles(long micros) {
+        return !absentMicros.subSet(micros - 10_000_000, micros + 1_000_000).isEmpty();
+    }
+
+    /** Whether a node that runs still lacks sealed files. */
+    boolean areFilesAbsent() {
+        return fleet.inService().stream()
+                .filter(fleet::isAlive)
+                .anyMatch(node -> fleet.node(node).backup().status().getAbsentBytes() > 0);
     }
 
     /** After a short one, calls of the nodes that were killed are still on their way. */
@@ -126,12 +169,20 @@ final class Backups {
         story.tell("every disk is destroyed");
         fleet.inService().forEach(fleet.cluster()::kill);
         world.backupStore.setTrouble(BackupStore.Trouble.NONE);
+        world.backupStore.withholdParts(() -> false);
         try {
             replace(Fork.Kind.RESTORE, fromStore(choice), fleet.inService(), false, () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         story.count("restores from the continuous backup", 1);
+        failingAfterEarlyStart.ifPresent(failing -> {
+            long endMicros = story.micros() + failing.get().toNanos() / 1000;
+            Dice dice = new Dice(world.simulation.newRandom());
+            world.backupStore.withholdParts(() -> story.micros() < endMicros && dice.chance(0.9));
+            story.count("restores that opened early", 1);
+            watchAbsentFiles();
+        });
     }
 
     void restore(Copy copy) {

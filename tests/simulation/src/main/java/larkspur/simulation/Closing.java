@@ -165,6 +165,9 @@ final class Closing {
         if (world.recoveries.isBusy()) {
             unrest.add("a recovery has not ended");
         }
+        if (world.backups.areFilesAbsent()) {
+            unrest.add("sealed files are not back");
+        }
         unrest.addAll(world.caretaker.unfinished());
         unrest.addAll(Layout.flaws(world.plan, world.fleet));
         if (world.wire.isTravelling()) {

@@ -44,6 +44,7 @@ final class LookUps {
                 .filter(call -> forks.all().stream()
                         .noneMatch(fork -> fork.kind() == Fork.Kind.TWIN && fork.mayHaveSent(call.getReceivedMicros())))
                 .filter(call -> !seeksARegion(call, byOrder.getOrDefault(call.getOrder(), List.of())))
+                .filter(call -> !world.backups.mayAwaitFiles(call.getReceivedMicros()))
                 .filter(call -> expected.stream().noneMatch(each -> each.covers(call)))
                 .findFirst()
                 .map(call -> "Order " + call.getOrder() + " was looked up with no call in doubt");

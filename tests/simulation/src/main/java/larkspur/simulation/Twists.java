@@ -58,6 +58,9 @@ final class Twists {
         if (Extra.FAILING_STORES.isIn(seed)) {
             world.simulation.runFor(FIRST_FULL_COPY);
         }
+        if (Extra.EARLY_RESTORES.isIn(seed)) {
+            world.backups.openEarly(() -> dice.millis(2000, 60_000));
+        }
         if (Extra.EXPIRING_KEYS.isIn(seed)) {
             world.shoppers.dateHalfOfTheKeys(world.story::now);
         }

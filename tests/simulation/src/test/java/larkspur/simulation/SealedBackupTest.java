@@ -10,17 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import larkspur.backup.Restore;
 import larkspur.load.v1.Exchange;
-import larkspur.node.SealedTables;
-import larkspur.platform.Disk;
-import larkspur.replication.Machine;
 import larkspur.simulation.BackupStore.Trouble;
-import larkspur.storage.Database;
-import larkspur.storage.Merges;
-import larkspur.storage.Sealing;
-import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,19 +25,7 @@ class SealedBackupTest {
     /** A base is due at least this often. */
     private static final Duration KEEP = Duration.ofMinutes(1);
 
-    private static final Plant SEALING = new Plant() {
-        @Override
-        public Machine machine(Machine machine) {
-            Executor thread = machine.threads().apply("merges");
-            return machine.with(new SortedEngine(
-                    machine.disk(), new Merges(thread, thread, _ -> false), new Sealing(SealedTables.all(), 1, 2, 1)));
-        }
-
-        @Override
-        public Database.Engine engineOfARestore(Disk disk) {
-            return new SortedEngine(disk, Runnable::run);
-        }
-    };
+    private static final Plant SEALING = new SealingEachCheckpoint(1);
 
     @Test
     void laterBasesStoreNoSealedFileAgainAndKeepItPastTheExpiryOfTheFirst() {

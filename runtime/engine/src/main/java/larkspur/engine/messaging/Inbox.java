@@ -18,6 +18,7 @@ import larkspur.engine.v1.Delivery;
 import larkspur.engine.v1.FailedEvent;
 import larkspur.engine.v1.Receipt;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Message;
@@ -130,7 +131,9 @@ public final class Inbox {
                         .drill()
                         .onEvent(store.id().service(), event.subject().key());
             });
-            if (failure != null) {
+            if (failure instanceof FileAbsent) {
+                defer(event);
+            } else if (failure != null) {
                 setAside(event, earlierFailures, failure);
             }
         }

@@ -25,6 +25,7 @@ import larkspur.engine.fence.Region;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.Failures;
 import larkspur.engine.v1.RecoveryReply;
+import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
 import larkspur.spi.CallKey;
 import larkspur.spi.Subject;
@@ -154,10 +155,18 @@ final class Deciding {
             if (unfenced.isPresent()) {
                 note(Result.SOME_UNANSWERED, unfenced.get() + " has not taken this shard's fence");
                 cursor = hasFencedRegionAtEachProvider() ? cursor : null;
-            } else if (underWay.add(key)) {
+            } else if (finishesTaking(key) && underWay.add(key)) {
                 ready.getFirst().add(inquiry);
             }
         }
+    }
+
+    private boolean finishesTaking(ByteString subject) {
+        RuntimeException failure = run.store.attempt(tx -> run.rules.finishTaking(tx, subject));
+        if (failure != null) {
+            noteFailure(failure);
+        }
+        return failure == null;
     }
 
     private boolean hasFencedRegionAtEachProvider() {
@@ -282,12 +291,20 @@ final class Deciding {
             }
         });
         if (failure != null) {
-            note(Result.SOME_UNUSABLE, "an order can't be decided: " + Failures.describe(failure));
+            noteFailure(failure);
         } else if (result == Result.ALL_DECIDED) {
             run.waitFor("");
         }
         underWay.remove(key);
         poll(GATE_POLL);
+    }
+
+    private void noteFailure(RuntimeException failure) {
+        note(
+                Result.SOME_UNUSABLE,
+                failure instanceof FileAbsent
+                        ? "an order waits for a file of old orders, which the node is fetching"
+                        : "an order can't be decided: " + Failures.describe(failure));
     }
 
     private void giveUp(Inquiry inquiry, Result how, String reason) {

@@ -97,8 +97,7 @@ final class Listing {
                 run.groups,
                 (group, next) -> takeDropped(group, ByteString.EMPTY, inStep, next),
                 _ -> takeUnfinished(
-                        Optional.of(ByteString.EMPTY).filter(_ -> run.row().getRestartsStreams()),
-                        () -> takeParked(ByteString.EMPTY, doubtsParked, then)));
+                        Optional.of(ByteString.EMPTY), () -> takeParked(ByteString.EMPTY, doubtsParked, then)));
     }
 
     private void takeUnfinished(Optional<ByteString> from, Runnable then) {

@@ -16,6 +16,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.Question;
 import larkspur.engine.v1.Response.Trouble;
+import larkspur.platform.FileAbsent;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.ReadRate;
@@ -187,8 +188,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 requester.trouble(store.fence().isAboutToServe() ? Trouble.FAILED : Trouble.CLOSED);
             } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
-            } else if (attempt() != null) {
-                requester.trouble(Trouble.FAILED);
+            } else {
+                RuntimeException failure = attempt();
+                if (failure != null) {
+                    requester.trouble(failure instanceof FileAbsent ? Trouble.FILE_ABSENT : Trouble.FAILED);
+                }
             }
         }
 

@@ -58,7 +58,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         OVERLOADED,
         UNAVAILABLE,
         /** The shard serves nobody until it has been recovered. */
-        CLOSED
+        CLOSED,
+        /** The request needs old rows, whose file is still on its way to the leader. */
+        FILE_ABSENT
     }
 
     private final NodeContext world;
@@ -506,6 +508,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 case NOT_OWNER -> askOwner();
                 case OVERLOADED -> fail(Failure.OVERLOADED, copiesSent == 1 && service.isSheddable(request));
                 case CLOSED -> fail(Failure.CLOSED);
+                case FILE_ABSENT -> fail(Failure.FILE_ABSENT);
                 case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
             }
         }

@@ -1,6 +1,7 @@
 package larkspur.engine.transactions;
 
 import java.time.Duration;
+import larkspur.platform.FileAbsent;
 import larkspur.platform.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,10 @@ public final class Failures {
     }
 
     void note(RuntimeException failure) {
+        if (failure instanceof FileAbsent) {
+            // That is no fault of the rule, and the node's status shows it.
+            return;
+        }
         if (loop.nanoTime() - quietUntilNanos < 0) {
             unreported++;
             return;
