@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-HOST = "10.77.0.1"
+HOST = "192.0.2.1"
 PORT = 6443
 T = TypeVar("T")
 
@@ -57,7 +57,7 @@ class ControlPlane:
             "api", "kube-apiserver", "--etcd-servers=http://127.0.0.1:2379", f"--advertise-address={HOST}", f"--secure-port={PORT}",
             f"--tls-cert-file={cert}", f"--tls-private-key-file={key}", f"--token-auth-file={work / 'tokens'}", "--authorization-mode=RBAC",
             f"--service-account-key-file={cert}", f"--service-account-signing-key-file={key}", "--service-account-issuer=test",
-            "--service-cluster-ip-range=10.96.0.0/24", "--disable-admission-plugins=TaintNodesByCondition")
+            "--service-cluster-ip-range=198.51.100.0/24", "--disable-admission-plugins=TaintNodesByCondition")
         until("the API server", lambda: self.kubectl("get", "--raw", "/readyz"))
         shared = (f"--kubeconfig={self.config}", "--leader-elect=false", "--secure-port=0")
         # That controller would evict the pods of machines which send no heartbeats.

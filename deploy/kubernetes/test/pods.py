@@ -28,7 +28,7 @@ class Network:
     def attach(self, *names: str) -> tuple[str, str]:
         """Returns a new network namespace, and its address."""
         self.last += 1
-        space, address = f"pod{self.last}", f"10.77.0.{self.last}"
+        space, address = f"pod{self.last}", f"192.0.2.{self.last}"
         run("sh", "-ec", f"""
             ip netns add {space}; ip link add {space} type veth peer name eth0 netns {space}; ip link set {space} master pods up
             ip -n {space} addr add {address}/24 dev eth0; ip -n {space} link set eth0 up; ip -n {space} link set lo up""")
