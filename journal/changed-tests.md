@@ -603,7 +603,7 @@ The simulation no longer holds the cluster to [a split that only its twin grante
 
 ## The changes that began 0.6.0
 
-**No second reader has checked these yet.** Each list is by the model that made the change. Those that moved a fault's timing, or gave a judge a new allowance, need one most: the power cuts in an outage, `Sale`'s later start, and the allowances around a recovery.
+Each list is by the model that made the change. A second reader's verdict follows it, or stands in [the reading of the rest](#a-second-reading-of-the-rest).
 
 ### The dispatch and the abilities
 
@@ -835,6 +835,30 @@ A second reader found that each allowance applies only to an order with waits. T
 - `EarlierReleasesIT` still compares refunds exactly, and expects null in their four new fields.
 - `GrowthTest.withAnArchiveKeysFollowTheirOrdersAWindowLater` runs on the real engine, with the same times and assertions. `MemoryEngine` misses every eighth read and keeps nothing that was fetched. Since the sweep reads off the loop, each of its steps there uses up all 128 fetches, which takes 300 ms. So the archive is slower in most simulations than it is on a node. A stand-in that keeps what it fetched would be the better cure.
 
+### A second reading of the rest
+
+A model that wrote none of these read their diffs against 0.5.0, and ran the tests that it changed.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The lease: a provider's outage begins 2 s before a power cut | **A narrower promise**, tested as strictly | The assertions are the same. The old timing now keeps a shard closed, and `aProviderThatGoesDownDuringAPowerCutKeepsTheShardWaitingUntilItIsBack` demands that. Ten expected failures of `BeyondARestoreTest`, `SilentWitnessTest`, `FullOldCopyTest` and `DuplicatesTest` pass in return |
+| The lease: three tests had both providers down at a start, and a read waits 5 s in place of 3 | **A narrower promise** | The second follows from the lease of 4 s, which `aColdStartServesWithinASecondOfItsLeasesEnd` bounds. The three keep their assertions, but no longer meet a warehouse that is down at the start as well |
+| The lease: the plant `AbsentWitnesses`, `UncheckedClockTest`, `ProviderKeyIT`, `OneHoldAReplayTest`, `SplitTest` | Accepted | Each reaches the old state by another way, and asserts the same or more |
+| The lease: `aRecoveryRaisesASettledOrdersVersionAboveWhatATwinHasShown` was deleted | **Restored** in part | Its twin no longer serves, but a copy still serves if the cluster reaches no witness, and no scripted test compared versions then. `SecondCopyTest.aRecoveryRaisesAnOrdersVersionAboveWhatSuchACopyHasShown` does, for an order that was open in the cluster |
+| The lease: the other four tests of a twin that serves | Accepted | Their successors demand that the twin answers 503 and that no provider has a note from it, which is more |
+| `UnwitnessedTest`'s helper restored 20 s after the replay, where it waited 200 s | **Restored** | The order no longer became stuck a second time before the restore. Both cases are played now. The check that it read `stuck` before a restore had only moved |
+| `UnwitnessedTest.aRecoveredOrderKeepsItsTime…` ran only with providers that give no date | **Restored** | It runs with the usual providers too |
+| `UnwitnessedTest`: a consumer may hear `order.stuck` twice | A changed promise | [The feed's guide](../docs/feed.md#consuming) says so. A replay and a capture must still be heard once |
+| `verify --accepted-from` | **Tightened** | Without the option nothing changes. With it, a verdict did not say that orders were left out, and no test bounded what it hides. It now has a note, and `HorizonTest` |
+| `LargeFleet`: a lost zone is awaited, and is repaired only after a drain | A changed promise, tested as strictly | New leaders still have 2 s, and the repair must still make more changes than there are nodes. The stand-ins' 6 s and the two minutes without a change are new. Nothing here shows a zone being repaired with no operator |
+| `verify` counts an owed dispatch toward the backlog | Accepted | It counts an order only as long as its answers show `awaits_dispatch`, as the nodes do |
+| The judge's allowance for two wrong clocks | Accepted | It needs the echoing warehouse, a second history, that one finding, and an id that is still in the future |
+| `JudgeTest`'s twin, `PaceTest`, `ClusterTest`, `EarlierReleasesIT`'s refunds | As strict | Each still compares exactly, and `PaceTest` pins one more point |
+| `RecoveryIT`, `BackupIT` and `MembershipIT` wait for the findings' words | As strict | The same facts are demanded, though no longer at the first look. `RecoveryIT` also demands that nothing is executed before the replay |
+| `StatusTest`, `alerts-test.yml` | Accepted | The sentences moved to the nodes, and any finding must be shown. Every alert that the file named is still there, with five more. `ChecksTest`'s cases were not compared one by one |
+
+Rows from before 0.5.0 that say "nobody else has read it" were not read again.
+
 ### A second reading of four of these
 
 A model that wrote none of them compared these with their earlier forms.
@@ -856,3 +880,4 @@ No fault, limit or checker changed. See [the two seeds](stand-ins.md#two-seeds-i
 |---|---|
 | `LookUps` allows an open shard's look-ups while a node lacks sealed files after an early restore, and for 10 s afterwards | Such a shard opens with orders undecided, and must ask the providers about them once their files are back. It applies only to runs that restore early, which are all new |
 | `Closing` also waits until no sealed file is absent | Stricter: a file that never comes back now fails the run |
+A second reader accepts that from the diff. The word needs two lost disks and every node alive, so a shard that stalls after a single loss still fails its run.

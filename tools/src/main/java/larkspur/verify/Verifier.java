@@ -135,7 +135,7 @@ public record Verifier(
                 && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
-    private static List<String> notes(List<History> histories, Gatherer gatherer, Terms terms) throws IOException {
+    private List<String> notes(List<History> histories, Gatherer gatherer, Terms terms) throws IOException {
         Set<String> notes = new LinkedHashSet<>();
         notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/testing.md");
         for (History history : histories) {
@@ -162,6 +162,9 @@ public record Verifier(
         if (terms.recoveries().any() && terms.recoveries().hasArchive()) {
             notes.add(
                     "A whole order may have come back from the archive, so a basket that was lost from the backup's last moments could pass");
+        }
+        if (acceptedFrom != null) {
+            notes.add("Orders from before " + acceptedFrom + " were left out of the lists, as --accepted-from asks");
         }
         notes.addAll(gatherer.clockNotes());
         long untraced = gatherer.untraced();

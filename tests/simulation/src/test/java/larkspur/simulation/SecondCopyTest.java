@@ -118,6 +118,33 @@ class SecondCopyTest {
         });
     }
 
+    /** A reader ignores an answer with a lower version than it has seen. */
+    @Test
+    void aRecoveryRaisesAnOrdersVersionAboveWhatSuchACopyHasShown() {
+        CutOff cutOff = new CutOff();
+        Shop.run(SMALL, cutOff, shop -> {
+            shop.world.recoveries.stayAway();
+            shop.placeHeldUpBy();
+            cutOff.allThatHaveStarted();
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(5);
+            Fleet twin = shop.world.backups.startTwin(shop.world.backups.take(), false);
+            shop.world.clients.shareWith(twin, 1);
+            shop.idle(70);
+            SeenOrder shown = shop.read(order);
+            assertThat(shown.getCharge()).isEqualTo("charged");
+
+            shop.world.backups.stopTwin(twin);
+            cutOff.end();
+            shop.idle(2);
+            shop.world.recoveries.attend();
+            shop.awaitRecovery();
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(shop.read(order).getVersion()).isGreaterThan(shown.getVersion());
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRecoveryOfTheCopyMustBeToldToTakeOverFromAnIdleCluster(boolean marked) {
