@@ -163,6 +163,20 @@ test("support finds an order by its number, refunds it under their own name, and
   }
 });
 
+test("an order's id in the customer's field leads to the order", async () => {
+  const placed = await cluster.place("bea", { reference: "SO-1043" });
+  const page = await consoleOf("rita", "read", `orders/${placed.id}`);
+  await link(page, "Open that order").click();
+  await sees(page, "SO-1043");
+});
+
+test("the empty file of a failed download shuts no staff out", async () => {
+  const jwks = join(cluster.dir, "failed.json");
+  writeFileSync(jwks, "");
+  await assert.rejects(cluster.run("settings", `staff-jwks=${jwks}`), /is empty/);
+  assert.equal((await send("GET", "/v1/me", tokenOf("rita", "read"))).by, "staff:rita");
+});
+
 test("a stuck order's timeline says who replayed it in bulk and who cancelled it, also on a phone with large text", async () => {
   await cluster.setFaults("payment", [{ fault: "refuse", operation: "authorize", match: "tok_odd" }]);
   const placed = await cluster.place("bob", { payment_token: "tok_odd", metadata: { seller: "s_9" } });

@@ -78,12 +78,18 @@ final class SettingsCommand implements Callable<Integer> {
                 throw operator.refusal("standard input has no line for " + change[0]);
             }
             texts.put(
-                    name,
-                    name.matches("feed_properties|staff_jwks") && !text.isEmpty()
-                            ? Files.readString(Typed.path(text))
-                            : text);
+                    name, name.matches("feed_properties|staff_jwks") && !text.isEmpty() ? contentOf(name, text) : text);
         }
         return texts;
+    }
+
+    private String contentOf(String name, String file) throws IOException {
+        String content = Files.readString(Typed.path(file));
+        // A timer whose download has failed would otherwise shut all staff out.
+        if (name.equals("staff_jwks") && content.replace("\uFEFF", "").isBlank()) {
+            throw operator.refusal(file + " is empty. To shut all staff out, give staff-jwks= with no file");
+        }
+        return content;
     }
 
     private JsonNode send(Api api, Map<String, String> texts) throws InterruptedException {

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -77,6 +78,7 @@ class TracesIT {
                 assertThat(call.toString()).contains(order.path("id").asString());
             });
             assertThat(trace()).anyMatch(span -> span.getStatus().getCode() == Status.StatusCode.STATUS_CODE_ERROR);
+            assertThat(trace()).extracting(Span::getTraceState).containsOnly("shop=a b,dd=s:1");
             assertThat(spans).noneMatch(span -> span.getTraceId().byteAt(0) == 0x22);
             assertThat(spans.toString())
                     .contains("authorized")
@@ -104,9 +106,24 @@ class TracesIT {
             assertThat(metrics(cluster).lines().filter(line -> line.matches("# HELP \\S+\\s*")))
                     .isEmpty();
 
+            cluster.warehouse().setFaults("[{\"fault\": \"refuse\", \"operation\": \"reserve\"}]");
+            cluster.storefront(0)
+                    .change(place(cluster, "00-" + TRACE + "-" + STOREFRONT + "-01", "tok_1"), "cancel", "");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(trace())
+                            .filteredOn(span -> span.getName().equals("payment note"))
+                            .anyMatch(span -> span.toString().contains("cancelled")));
+            cluster.warehouse().setFaults("[]");
+
             collector.stop(0);
             cluster.storefront(0)
                     .awaitField(place(cluster, "00-" + TRACE + "-" + STOREFRONT + "-01", "tok_1"), "charge", "charged");
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(logs(cluster)).contains("Spans are being dropped"));
+            assertThat(logs(cluster)).doesNotContain("io.opentelemetry");
+            assertThat(metrics(cluster))
+                    .containsPattern("spans_total\\{result=\"sent\"} [1-9]")
+                    .containsPattern("spans_total\\{result=\"failed\"} [1-9]");
         } finally {
             collector.stop(0);
         }
@@ -154,6 +171,14 @@ class TracesIT {
                          "ship_to": {"name": "A", "line1": "1 High Street", "city": "Springfield", "country": "US"}}""".formatted(token)))
                 .build();
         return Storefront.body(send(request), 202);
+    }
+
+    private static String logs(TestCluster cluster) throws IOException {
+        StringBuilder all = new StringBuilder();
+        for (JsonNode node : cluster.file().path("nodes")) {
+            all.append(Files.readString(Path.of(node.path("log").asString())));
+        }
+        return all.toString();
     }
 
     private static String metrics(TestCluster cluster) throws IOException, InterruptedException {

@@ -163,7 +163,7 @@ final class Call {
 
     /** Gives it a span, if its caller has sampled it. The span has the route's template, since a path names a customer. */
     void trace(Tracing tracing, Route route) {
-        span = tracing.begin(route.name(), true, Traceparent.read(headers()));
+        span = tracing.begin(route.name(), true, Traceparent.withState(Traceparent.read(headers()), headers()));
         if (span != null) {
             span.with("http.request.method", route.method())
                     .with("http.route", route.name().substring(route.method().length() + 1));

@@ -141,6 +141,8 @@ final class StaffTokens {
                 .map(claims::getClaim)
                 .<Object>flatMap(claim -> claim instanceof List<?> list ? list.stream() : Stream.ofNullable(claim))
                 .flatMap(text -> Stream.of(String.valueOf(text).split(" ")))
+                // Case does not matter in a wait's name.
+                .map(scope -> scope.startsWith("pass:") ? WaitsInput.normalized(scope) : scope)
                 .collect(Collectors.toUnmodifiableSet());
         return new Member(
                 name,

@@ -82,7 +82,8 @@ final class Tokens {
 
     private JWTClaimsSet signedClaims(String token) {
         if (verifiers.isEmpty()) {
-            throw invalid("can't be checked, since the cluster has no --token-key");
+            throw invalid(
+                    "can't be checked, since the cluster has no --token-key. A token of the staff needs the setting staff-jwks");
         }
         if (token.length() > MAX_CHARS) {
             throw invalid("must have at most " + MAX_CHARS + " characters");
@@ -90,7 +91,7 @@ final class Tokens {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
             if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)) {
-                throw invalid("must be signed with HS256");
+                throw invalid("must be signed with HS256, or else be the staff's, which needs the setting staff-jwks");
             }
             for (JWSVerifier verifier : verifiers) {
                 if (jwt.verify(verifier)) {

@@ -269,6 +269,7 @@ final class NodeProcess {
         node.settings().govern(api);
         node.settings().follow(() -> tracing.follow(node.settings().collector()));
         api.traceWith(tracing);
+        tracing.report(registry);
         JoinEndpoint joinEndpoint =
                 new JoinEndpoint(settings, admission.isEmpty(), isCalling, node.directory(), pace, new Pages(api));
         Optional<JoinedAddresses> addresses =

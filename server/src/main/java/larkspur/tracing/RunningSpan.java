@@ -13,7 +13,7 @@ public final class RunningSpan {
         this.context = context;
     }
 
-    /** For whatever follows from the request. See {@link larkspur.spi.TraceContext}. */
+    /** The {@code traceparent} for whatever follows from the request. */
     public String context() {
         return context;
     }

@@ -1,5 +1,7 @@
 package larkspur.tracing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.function.Consumer;
 import larkspur.spi.TraceContext;
@@ -7,6 +9,7 @@ import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -17,9 +20,7 @@ public record TracedCalls(Tracing tracing, String provider, HttpClient next) imp
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
         String parent = tracing.isOn() ? request.headers().get(TRACEPARENT) : null;
-        RunningSpan span = parent == null || !TraceContext.isSampled(parent)
-                ? null
-                : tracing.begin(nameOf(request), false, parent);
+        RunningSpan span = parent == null || !TraceContext.isSampled(parent) ? null : begin(request, parent);
         if (span == null) {
             next.send(request, timeout, callback);
             return;
@@ -51,6 +52,15 @@ public record TracedCalls(Tracing tracing, String provider, HttpClient next) imp
     @Override
     public int concurrency() {
         return next.concurrency();
+    }
+
+    /** A note travels as an undo, but undoes nothing, so it must not be named like one. */
+    private @Nullable RunningSpan begin(HttpRequest request, String parent) {
+        String note = wordIn(request.body(), "reason");
+        String state = requireNonNullElse(request.headers().get("tracestate"), "");
+        RunningSpan span = tracing.begin(
+                note.isEmpty() ? nameOf(request) : provider + " note", false, TraceContext.of(parent, state));
+        return span == null ? null : span.with("larkspur.note", note);
     }
 
     /** The saga's step, and its operation. */

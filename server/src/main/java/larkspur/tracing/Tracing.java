@@ -1,20 +1,24 @@
 package larkspur.tracing;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.opentelemetry.api.trace.Span;
-import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
-import io.opentelemetry.api.trace.TraceFlags;
-import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import larkspur.platform.Releases;
 import larkspur.spi.TraceContext;
 import larkspur.transport.Trust;
@@ -35,6 +39,9 @@ public final class Tracing {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("tracing").daemon().factory());
 
+    private final LongAdder sent = new LongAdder();
+    private final LongAdder failed = new LongAdder();
+
     private Collector collector = Collector.NONE;
     /** Only that thread touches it. */
     private @Nullable SdkTracerProvider provider;
@@ -54,6 +61,14 @@ public final class Tracing {
         }
     }
 
+    public void report(MeterRegistry registry) {
+        Map.of("sent", sent, "failed", failed)
+                .forEach((result, spans) -> FunctionCounter.builder("larkspur.spans", spans, LongAdder::doubleValue)
+                        .description("Spans that this node has offered to the collector")
+                        .tag("result", result)
+                        .register(registry));
+    }
+
     public boolean isOn() {
         return tracer != null;
     }
@@ -68,17 +83,14 @@ public final class Tracing {
         if (used == null || !TraceContext.isSampled(parent)) {
             return null;
         }
-        SpanContext remote = SpanContext.createFromRemoteParent(
-                TraceContext.traceIdIn(parent),
-                TraceContext.spanIdIn(parent),
-                TraceFlags.getSampled(),
-                TraceState.getDefault());
         Span span = used.spanBuilder(name)
-                .setParent(Context.root().with(Span.wrap(remote)))
+                .setParent(W3CTraceContextPropagator.getInstance().extract(Context.root(), parent, new Parts()))
                 .setSpanKind(serves ? SpanKind.SERVER : SpanKind.CLIENT)
                 .startSpan();
         return new RunningSpan(
-                span, TraceContext.withSpan(parent, span.getSpanContext().getSpanId()));
+                span,
+                TraceContext.withSpan(
+                        TraceContext.parentIn(parent), span.getSpanContext().getSpanId()));
     }
 
     private void switchTo(Collector next) {
@@ -102,10 +114,26 @@ public final class Tracing {
                         .put("service.version", Releases.CURRENT.getName())
                         .put("service.instance.id", "node-" + node)
                         .build())
-                .addSpanProcessor(BatchSpanProcessor.builder(exporter)
+                .addSpanProcessor(BatchSpanProcessor.builder(new WatchedExporter(exporter, sent, failed))
                         .setMaxQueueSize(MOST_QUEUED)
                         .setScheduleDelay(BETWEEN_BATCHES)
                         .build())
                 .build();
+    }
+
+    /** Reads a {@link TraceContext} as its two headers. */
+    private static final class Parts implements TextMapGetter<String> {
+        @Override
+        public Iterable<String> keys(String context) {
+            return List.of("traceparent", "tracestate");
+        }
+
+        @Override
+        public @Nullable String get(@Nullable String context, String header) {
+            if (context == null) {
+                return null;
+            }
+            return header.equals("traceparent") ? TraceContext.parentIn(context) : TraceContext.stateIn(context);
+        }
     }
 }

@@ -93,6 +93,18 @@ class StaffTest {
     }
 
     @Test
+    void caseDoesNotMatterInTheNameOfAWait() throws JOSEException {
+        String token = signed(rsa, claims().claim("scope", "pass:FraudReview"));
+
+        assertThat(cluster.write(1, "POST", ORDER + "waits/FraudReview/pass", token, "")
+                        .status())
+                .isNotIn(401, 403);
+        assertThat(cluster.write(1, "POST", ORDER + "waits/grace/pass", token, "")
+                        .status())
+                .isEqualTo(403);
+    }
+
+    @Test
     void aTokenThatIsNotTheProvidersOrNotForThisClusterIsRefused() throws JOSEException {
         SignedJWT withThePublicKey =
                 new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), operator().build());
@@ -185,6 +197,14 @@ class StaffTest {
         assertThat(set(Map.of("staff_jwks", "<html>")).text()).contains("must be a JWK Set");
         assertThat(set(Map.of("staff_audience", "")).text()).contains("staff_audience is needed");
         assertThat(cluster.node(0).settings().number()).isEqualTo(number);
+    }
+
+    @Test
+    void aClusterWithoutTheProvidersKeysSaysThatItLacksThem() throws JOSEException {
+        assertThat(set(Map.of("staff_jwks", "")).status()).isEqualTo(200);
+
+        assertThat(cluster.get(0, "/v1/me", signed(rsa, operator())).text())
+                .contains("401", "needs the setting staff-jwks");
     }
 
     private HttpResponse set(Map<String, String> settings) {

@@ -5,7 +5,6 @@ package larkspur.spi;
  * space and a {@code tracestate} may follow.
  */
 public final class TraceContext {
-    private static final int TRACE_ID = 3;
     private static final int SPAN_ID = 36;
     private static final int FLAGS = 53;
     private static final int LENGTH = 55;
@@ -27,14 +26,6 @@ public final class TraceContext {
 
     public static boolean isSampled(String context) {
         return context.length() >= LENGTH && (Character.digit(context.charAt(LENGTH - 1), 16) & 1) == 1;
-    }
-
-    public static String traceIdIn(String context) {
-        return context.substring(TRACE_ID, SPAN_ID - 1);
-    }
-
-    public static String spanIdIn(String context) {
-        return context.substring(SPAN_ID, FLAGS - 1);
     }
 
     public static String withSpan(String context, String spanId) {

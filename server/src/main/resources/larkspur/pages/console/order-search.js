@@ -47,6 +47,9 @@ function status(order) {
 
 function list(customer, page) {
   if (page.orders.length === 0 && !page.next_cursor) {
+    if (/^ord_[0-9a-f]+$/.test(customer)) {
+      return html`<div class="card">${empty("No customer with this id has orders.", html`It looks like an order's id. <a href=${url`#/orders//${customer}`}>Open that order</a>`)}</div>`;
+    }
     return html`<div class="card">${empty(`${customer} has no orders.`, "Capital and small letters differ in a customer's id. This page can't search by an order number or a payment reference.")}</div>`;
   }
   const rows = table(page.orders, (order) => order.id, {

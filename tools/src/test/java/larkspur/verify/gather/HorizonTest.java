@@ -15,7 +15,9 @@ class HorizonTest {
     void aListEndsWhereItsOldOrdersBegin() {
         Exchange shown = horizon.apply(page(11, 10, 9, 8));
 
-        assertThat(shown.getOrdersList()).extracting(SeenOrder::getAcceptedMicros).containsExactly(11L, 10L);
+        assertThat(shown.getOrdersList())
+                .extracting(SeenOrder::getAcceptedMicros)
+                .containsExactly(11L, 10L);
         assertThat(shown.getNextCursor()).isEmpty();
     }
 
