@@ -14,6 +14,14 @@ public interface Backend {
     /** A warehouse that can't keep booked goods leaves out the dispatch. The adapter then keeps each booking until its dispatch. */
     Map<Operation, Action> actions();
 
+    /**
+     * Whether it carries out calls that are {@linkplain Call#isAmended amended}. Payment must capture less than a hold, and release the rest.
+     * A warehouse must take lines with a quantity of 0, and free the units that the order has reserved and its booking leaves out.
+     */
+    default boolean takesAmendments() {
+        return false;
+    }
+
     /** A cheap read with no effect. */
     void checkHealth() throws ProviderFailure;
 

@@ -17,10 +17,13 @@ record Declaration(Database database) {
                 .getFirst();
     }
 
-    ObjectNode of(Set<Operation> operations) {
+    ObjectNode of(Set<Operation> operations, boolean takesAmendments) {
         Set<String> abilities = new TreeSet<>(ABILITIES);
         if (operations.contains(Operation.DISPATCH)) {
             abilities.add("dispatch");
+        }
+        if (takesAmendments) {
+            abilities.add("amendments");
         }
         return JsonMapper.shared().createObjectNode().put("id", id()).putPOJO("abilities", abilities);
     }

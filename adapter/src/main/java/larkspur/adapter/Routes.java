@@ -47,7 +47,9 @@ final class Routes {
         }
         routes.put("POST /v1/lookup", this::lookUp);
         routes.put("GET /v1/lookup", health);
-        routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(actions.keySet())));
+        routes.put(
+                "GET /v1/adapter",
+                _ -> Answers.json(200, new Declaration(database).of(actions.keySet(), backend.takesAmendments())));
         routes.put("POST /v1/fence", this::install);
         LeaseTable leases = new LeaseTable(database);
         routes.put(

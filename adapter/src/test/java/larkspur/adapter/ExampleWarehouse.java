@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -14,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * can hold jobs, a booking that awaits its dispatch stops at "held" on the way.
  */
 final class ExampleWarehouse implements Backend {
+    /** Of an order's first line, if the order takes a part. */
+    private static final int MOST_UNITS = 50;
+
     /** The warehouse's own record of a job, which it can list by order. */
     private record Label(String order, Operation operation) {}
 
@@ -21,6 +25,7 @@ final class ExampleWarehouse implements Backend {
     final Map<String, String> jobs = new ConcurrentHashMap<>();
 
     private final Map<String, Label> labels = new ConcurrentHashMap<>();
+    private final Set<String> shortJobs = ConcurrentHashMap.newKeySet();
     private final boolean holdsJobs;
 
     // Faults for the tests.
@@ -55,6 +60,12 @@ final class ExampleWarehouse implements Backend {
     @Override
     public void checkHealth() {}
 
+    /** It keeps no counts, so a booking has nothing to free. */
+    @Override
+    public boolean takesAmendments() {
+        return true;
+    }
+
     private static Plan planOf(String job, boolean held) {
         return new Plan(Map.of("job", job, "state", held ? "held" : "started"));
     }
@@ -79,6 +90,9 @@ final class ExampleWarehouse implements Backend {
             }
             jobs.put(call.key(), "draft");
             labels.put(call.key(), new Label(call.order(), operation));
+            if (call.allowsPart() && call.body().at("/lines/0/quantity").asInt() > MOST_UNITS) {
+                shortJobs.add(call.key());
+            }
             return planOf(call.key(), call.awaitsDispatch());
         }
 
@@ -134,6 +148,9 @@ final class ExampleWarehouse implements Backend {
 
         private Verdict verdictOf(Plan plan) {
             Verdict verdict = Verdict.of(result);
+            if (shortJobs.contains(plan.get("job"))) {
+                return Verdict.of("partly_reserved").with("short", "0:" + MOST_UNITS);
+            }
             if (operation == Operation.BOOK) {
                 verdict = verdict.with("tracking_number", "T-" + plan.get("job"));
             }

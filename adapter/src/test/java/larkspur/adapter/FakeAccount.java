@@ -270,9 +270,13 @@ public final class FakeAccount {
 
     private static HttpResponse capture(ObjectNode intent, Map<String, String> given) {
         long amount = Long.parseLong(given.getOrDefault("amount_to_capture", text(intent, "amount")));
-        return amount > intent.path("amount_capturable").asLong()
-                ? error(400, "code", "amount_too_large")
-                : show(receive(intent, amount), given);
+        if (amount > intent.path("amount_capturable").asLong()) {
+            return error(400, "code", "amount_too_large");
+        }
+        if (given.containsKey("metadata[larkspur_captured]")) {
+            intent.withObjectProperty("metadata").put("larkspur_captured", given.get("metadata[larkspur_captured]"));
+        }
+        return show(receive(intent, amount), given);
     }
 
     private static ObjectNode receive(ObjectNode intent, long amount) {

@@ -154,6 +154,18 @@ class StripeStatesTest extends StripeFixture {
         assertThat(money()).isEqualTo(new Money(0, 500, 0));
     }
 
+    /** The same amounts would otherwise pass for a capture by hand that was taken back, after which the card may be charged again. */
+    @Test
+    void theCaptureOfAnAmendedOrderStandsThoughAllOfItIsRefunded() {
+        authorize();
+        String capture = "'of':'hold','amended':true,'amount':600,'currency':'USD'";
+        assertThat(adapter.post("capture", "capture", capture).summary()).isEqualTo("captured");
+        assertThat(refund("refund", "ref_1", 600).summary()).isEqualTo("refunded");
+
+        assertThat(money()).isEqualTo(new Money(0, 600, 600));
+        assertThat(voidHold().summary()).isEqualTo("already_captured");
+    }
+
     @Test
     void aPartialCaptureThatLeavesTheHoldOpenIsRefusedToo() {
         authorize();

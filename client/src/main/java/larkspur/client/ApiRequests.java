@@ -48,10 +48,18 @@ public final class ApiRequests {
 
     /** The note may be empty. */
     public HttpRequest pass(String customer, String id, String wait, String note) {
+        return pass(customer, id, wait, note.isEmpty() ? Map.of() : Map.of("note", note));
+    }
+
+    public HttpRequest pass(String customer, String id, String wait, Amendment amendment) {
+        return pass(customer, id, wait, amendment.fields());
+    }
+
+    private HttpRequest pass(String customer, String id, String wait, Map<String, Object> body) {
         return HttpRequest.post(
                 order(customer, id) + "/waits/" + segment("wait's name", wait) + "/pass",
                 posting,
-                OrderClient.JSON.writeValueAsBytes(note.isEmpty() ? Map.of() : Map.of("note", note)));
+                OrderClient.JSON.writeValueAsBytes(body));
     }
 
     public HttpRequest wakePayment(String customer, String id) {

@@ -15,9 +15,9 @@ public final class FencingTokens {
 
     private final Map<Integer, String> byShard = new HashMap<>();
 
-    /** Leaves a request with no idempotency key as it is. The shard is any number that tells it from the others. */
+    /** Leaves a request as it is if it has no idempotency key and is no pass. The shard is any number that tells it from the others. */
     public HttpRequest addTo(HttpRequest request, int shard) {
-        if (request.headers().get("idempotency-key") == null) {
+        if (request.headers().get("idempotency-key") == null && !request.path().endsWith("/pass")) {
             return request;
         }
         return new HttpRequest(

@@ -1,5 +1,7 @@
 package larkspur.client;
 
+import larkspur.platform.Durations;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,7 +23,12 @@ public record NewOrder(
         @Nullable String reference,
         Map<String, String> privateMetadata,
         List<WaitTerms> waits,
-        @Nullable Checkout payment) {
+        @Nullable Checkout payment,
+ @Nullable OnShortage onShortage) {
+
+ /** How long the order waits for its shopper if the warehouse has only a part of it, as in {@code 10m}. */
+ public record OnShortage(String timeout) {}
+
     public NewOrder {
         lines = List.copyOf(lines);
         adjustments = List.copyOf(adjustments);
@@ -42,7 +49,7 @@ public record NewOrder(
             Address shipTo,
             List<Adjustment> adjustments,
             Map<String, String> metadata) {
-        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of(), null);
+        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of(), null, null);
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
@@ -75,7 +82,10 @@ public record NewOrder(
         return with(copy -> copy.payment = checkout);
     }
 
-    /** Leaves out the payment token. */
+    /** If some goods are lacking, the order is not rejected. It opens the wait {@code shortage}, which an {@link Amendment} passes. */
+ public NewOrder withOnShortage(Duration timeout) { return with(copy -> copy.onShortage = new OnShortage(Durations.text(timeout))); }
+
+ /** Leaves out the payment token. */
     @Override
     public String toString() {
         return "NewOrder[lines=%s, currency=%s, shipTo=%s, adjustments=%s, metadata=%s, waits=%s]"
@@ -96,7 +106,7 @@ public record NewOrder(
                 copy.reference,
                 copy.privateMetadata,
                 copy.waits,
-                copy.payment);
+                copy.payment, copy.onShortage);
     }
 
     /** A copy of the order's optional parts. */
@@ -113,5 +123,7 @@ public record NewOrder(
 
         @Nullable
         Checkout payment = NewOrder.this.payment;
+
+@Nullable OnShortage onShortage = NewOrder.this.onShortage;
     }
 }

@@ -25,6 +25,7 @@ public record Order(
         @Nullable String trackingNumber,
         boolean awaitsDispatch,
         long total,
+        @Nullable Long originalTotal,
         String currency,
         Instant acceptedAt,
         List<Line> lines,
@@ -37,6 +38,7 @@ public record Order(
         List<Refund> refunds,
         List<Wait> waits,
         List<PendingChange> pendingChanges,
+        List<Action> actions,
         List<Entry> history) {
 
     /** A stuck order is not final: it moves again if an operator replays or cancels it. */
@@ -86,7 +88,7 @@ public record Order(
             @JsonProperty("wait") @Nullable String waitName) {}
 
     /**
-     * One of the waits that the order was placed with, or the one named {@code payment}.
+     * One of the waits that the order was placed with, or one of those named {@code payment} and {@code shortage}.
      *
      * @param until when it times out, once it has opened
      * @param by who has passed it, or {@code timeout}
@@ -114,7 +116,15 @@ public record Order(
         }
     }
 
-    /** A line of a rejected order, with the units that the warehouse had for it. */
+    /**
+     * A change that somebody has asked for.
+     *
+     * @param subject the refund's id, the shipment's tracking number or the wait's name
+     */
+    public record Action(
+            String verb, Instant at, String by, @Nullable String subject) {}
+
+    /** A line for which the warehouse lacked units, with those that it had. */
     public record ShortLine(int line, int available) {}
 
     /** Something that happened to the order. */

@@ -112,6 +112,12 @@ public final class OrderClient implements AutoCloseable {
         return change(call(customer, requests.pass(customer, id, wait, note)), Order.class, "Can't pass the wait");
     }
 
+    /** Likewise, and lowers the order's quantities or changes its address. A refusal names the field, and leaves the wait as it was. */
+    public Change<Order> pass(String customer, String id, String wait, Amendment amendment) {
+        return change(
+                call(customer, requests.pass(customer, id, wait, amendment)), Order.class, "Can't amend the order");
+    }
+
     /** Has the provider asked what has become of a payment that waits for an action. It is only a hint, and is safe to repeat. */
     public Change<Order> wakePayment(String customer, String id) {
         return change(call(customer, requests.wakePayment(customer, id)), Order.class, "Can't wake the payment");

@@ -17,6 +17,7 @@ public final class BasketJson {
     private static final byte[] REFERENCE = fragment(",'reference':");
     private static final byte[] ADJUSTMENTS = fragment(",'adjustments':");
     private static final byte[] INTERACTIVE = fragment(",'interactive':true");
+    private static final byte[] PARTIAL = fragment(",'partial':true");
     private static final byte[] RETURN_URL = fragment(",'return_url':");
 
     /** An optional part is left out rather than null, so that the address equals the one that was sent. */
@@ -99,6 +100,13 @@ public final class BasketJson {
     /** See {@link #adjustmentsField}. */
     public void metadataField() {
         field(METADATA, Text.METADATA);
+    }
+
+    /** What lets the warehouse reserve less than is asked, or nothing. */
+    public void partialField() {
+        if (basket.takesWhatIsInStock()) {
+            json.raw(PARTIAL);
+        }
     }
 
     /** What tells payment's provider that the shopper is there, or nothing. */

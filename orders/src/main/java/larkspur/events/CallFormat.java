@@ -115,7 +115,8 @@ public enum CallFormat implements Call.Format {
                 .setMayBeBooked(request.mayBeBooked())
                 .setHoldExpiresAt(request.holdExpiresAt())
                 .setRenews(request.renews())
-                .setMemo(request.memo());
+                .setMemo(request.memo())
+                .setAmended(request.amended());
         CallKey of = request.of();
         if (of == null) {
             stored.setBasket(subject.body());
@@ -138,6 +139,7 @@ public enum CallFormat implements Call.Format {
                 stored.getHoldExpiresAt(),
                 stored.getRenews(),
                 stored.getMayBeBooked(),
-                stored.getMemo());
+                stored.getMemo(),
+                stored.getAmended());
     }
 }

@@ -2,6 +2,7 @@ package larkspur.events;
 
 import larkspur.events.Operation.Result;
 import larkspur.events.v1.Step;
+import larkspur.spi.v1.Verdict;
 
 /** What a step does to the world, in the providers' words. */
 public enum Effect {
@@ -10,7 +11,7 @@ public enum Effect {
     BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
 
     public final Operation operation;
-    public final Result made;
+    private final Result made;
     public final Operation undo;
     public final Result undone;
 
@@ -19,6 +20,10 @@ public enum Effect {
         this.made = made;
         this.undo = undo;
         this.undone = undone;
+    }
+
+    public boolean isMadeIn(Verdict verdict) {
+        return made.isIn(verdict) || (this == RESERVATION && Result.PARTLY_RESERVED.isIn(verdict));
     }
 
     public static Effect of(Step step) {

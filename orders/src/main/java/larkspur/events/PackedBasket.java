@@ -48,7 +48,8 @@ public final class PackedBasket {
         CHECKOUT(LAST_OF_ADDRESS + 3),
         CLAIMS(LAST_OF_ADDRESS + 4),
         REFERENCE(LAST_OF_ADDRESS + 5),
-        PRIVATE_METADATA(LAST_OF_ADDRESS + 6);
+        PRIVATE_METADATA(LAST_OF_ADDRESS + 6),
+        LAST_WAIT(LAST_OF_ADDRESS + 7);
 
         private final int slot;
 
@@ -176,6 +177,7 @@ public final class PackedBasket {
                 case CURRENCY -> slots[Text.CURRENCY.slot] = value;
                 case ADJUSTMENTS -> slots[Text.ADJUSTMENTS.slot] = value;
                 case METADATA -> slots[Text.METADATA.slot] = value;
+                case WAITS -> slots[Text.LAST_WAIT.slot] = value;
                 case CHECKOUT -> slots[Text.CHECKOUT.slot] = value;
                 case CLAIMS -> slots[Text.CLAIMS.slot] = value;
                 case REFERENCE -> slots[Text.REFERENCE.slot] = value;
@@ -193,6 +195,11 @@ public final class PackedBasket {
     /** Null unless the order's shopper is there. */
     public @Nullable Checkout checkout() {
         return has(Text.CHECKOUT) ? Bytes.decode(Checkout.parser(), copyOf(Text.CHECKOUT)) : null;
+    }
+
+    /** Whether the order would rather have a part of its goods than none. */
+    public boolean takesWhatIsInStock() {
+        return has(Text.LAST_WAIT) && Gates.isShortage(Bytes.decode(WaitTerms.parser(), copyOf(Text.LAST_WAIT)));
     }
 
     public List<Claim> claims() {

@@ -16,6 +16,7 @@ public final class RequestRecord {
     private static final int RENEWS = 1 << 6;
     private static final int MAY_BE_BOOKED = 1 << 7;
     private static final int MEMO = 1 << 8;
+    private static final int AMENDED = 1 << 9;
 
     private RequestRecord() {}
 
@@ -30,7 +31,8 @@ public final class RequestRecord {
                 | (request.holdExpiresAt() == 0 ? 0 : EXPIRY)
                 | (request.renews() ? RENEWS : 0)
                 | (request.mayBeBooked() ? MAY_BE_BOOKED : 0)
-                | (request.memo().isEmpty() ? 0 : MEMO);
+                | (request.memo().isEmpty() ? 0 : MEMO)
+                | (request.amended().isEmpty() ? 0 : AMENDED);
         record.number(parts);
         if ((parts & MONEY) != 0) {
             record.number(request.amount()).text(request.currency());
@@ -53,6 +55,9 @@ public final class RequestRecord {
         if ((parts & MEMO) != 0) {
             record.bytes(request.memo());
         }
+        if ((parts & AMENDED) != 0) {
+            record.bytes(request.amended());
+        }
     }
 
     public static CallRequest read(RecordReader record) {
@@ -70,7 +75,8 @@ public final class RequestRecord {
                 (parts & EXPIRY) != 0 ? record.number() : 0,
                 (parts & RENEWS) != 0,
                 (parts & MAY_BE_BOOKED) != 0,
-                (parts & MEMO) != 0 ? record.bytes() : ByteString.EMPTY);
+                (parts & MEMO) != 0 ? record.bytes() : ByteString.EMPTY,
+                (parts & AMENDED) != 0 ? record.bytes() : ByteString.EMPTY);
     }
 
     private static CallRequest readEveryField(RecordReader record) {
@@ -85,6 +91,7 @@ public final class RequestRecord {
                 record.number(),
                 record.flag(),
                 !old && record.flag(),
+                ByteString.EMPTY,
                 ByteString.EMPTY);
     }
 }

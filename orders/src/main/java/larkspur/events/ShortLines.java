@@ -1,5 +1,6 @@
 package larkspur.events;
 
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,12 @@ public final class ShortLines {
                         .setQuantity(Integer.parseInt(entry.group(2)))
                         .build())
                 .toList();
+    }
+
+    /** Whether the order takes a part of its goods, and the text tells which part. For that every entry must be possible in this basket. */
+    public static boolean tellOfAReservation(String spelt, ByteString encoded) {
+        PackedBasket basket = PackedBasket.of(encoded);
+        return basket.takesWhatIsInStock() && read(checked(spelt, basket)).size() == spelt.split(",", -1).length;
     }
 
     /** The warehouse's text in order, and without the entries that can't be true of this basket. */

@@ -107,7 +107,10 @@ record Challenging(StepWork work, OpenStep step) {
 
     private Call withCard(Call authorization, String token) {
         CallRequest old = CallRequest.in(authorization);
-        return step.asking(authorization, CallRequest.toPay(old.amount(), old.currency(), token, old.keyDigest()));
+        return step.asking(
+                authorization,
+                CallRequest.toPay(old.amount(), old.currency(), token, old.keyDigest())
+                        .amendedTo(old.amended()));
     }
 
     private @Nullable Call askedAbout(Call resume) {

@@ -135,7 +135,7 @@ record Replaying(OpenStep step) {
         if (replayed.scope() == Scope.DISMISS) {
             new Undoing(step).dismiss(step.state.phase());
         } else if (isToRenew(replayed) && step.phase() instanceof Done(CallKey held)) {
-            renewUncaptured(held);
+            renewUncaptured(held, replayed);
         } else if (replayed.authorization().isPresent()
                 && step.phase() instanceof FollowingUp(CallKey held, Call capture)
                 && held != null
@@ -177,13 +177,13 @@ record Replaying(OpenStep step) {
         return step.asking(parked, request.withHoldUntil(expiresAt)).inReplay(step.replay);
     }
 
-    private void renewUncaptured(CallKey held) {
+    private void renewUncaptured(CallKey held, Replayed replayed) {
         CallRequest request = step.existing().request();
         if (request == null) {
             step.announceParked(
                     Reason.HOLD_EXPIRED, "no payment token was kept to authorize again with; cancel the order");
         } else if (step.replay > step.hold.heldInReplay()) {
-            renew(held, request);
+            renew(held, request.amendedTo(replayed.amendedTotal(), replayed.amended()));
         } else {
             step.announceParked(Reason.HOLD_EXPIRED, Holds.EXPIRED);
         }

@@ -124,7 +124,7 @@ final class StepRecovery implements Recoverable {
         StepPlan plan = outcome.getPlans(rules.step().getNumber());
         Operation forward = rules.effect().operation;
 
-        CallRequest request = forwardRequest(outcome, token);
+        CallRequest request = forwardRequest(outcome, token).amendedTo(outcome.getAmended());
         CallKey made = keyOf(step, plan);
         // A hold that a replay has given up is never captured, since it may be on a card that the operator has
         // replaced.
@@ -207,7 +207,8 @@ final class StepRecovery implements Recoverable {
         return step.newCall(
                 Operation.CAPTURE,
                 CallRequest.toPay(outcome.getTotal(), outcome.getCurrency(), "", outcome.getKeyDigest())
-                        .aimedAt(hold));
+                        .aimedAt(hold)
+                        .amendedTo(outcome.getAmended()));
     }
 
     /** A plan names no key if the provider has lost the call, and the step's own is then the best there is. */

@@ -19,6 +19,7 @@ import larkspur.events.OrderEvent.PaymentWaived;
 import larkspur.events.OrderEvent.ReservationWanted;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StockChecked;
+import larkspur.events.OrderEvent.StockPartlyReserved;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.StockStopped;
 import larkspur.events.OrderEvent.Undeliverable;
@@ -55,7 +56,8 @@ public final class Stock implements StepRules {
         events.startOn(
                 ReservationWanted.class,
                 wanted -> CallRequest.toReserve(
-                        wanted.total(), wanted.currency(), wanted.keyDigest(), wanted.holdExpiresAt()));
+                                wanted.total(), wanted.currency(), wanted.keyDigest(), wanted.holdExpiresAt())
+                        .amendedTo(wanted.amended()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(OrderCancelled.class, (step, cancelled) -> {
             if (cancelled.stops(Step.STOCK)) {
@@ -76,6 +78,7 @@ public final class Stock implements StepRules {
     public Outcome outcome(Result result, Verdict verdict, CallRequest request, LongSupplier now) {
         return switch (result) {
             case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
+            case PARTLY_RESERVED -> new Partial(new StockPartlyReserved(request.holdExpiresAt(), verdict.getCode()));
             case OUT_OF_STOCK -> new Rejected(new OutOfStock(verdict.getCode()));
             case RELEASED, NOTHING -> new Undone();
             default -> throw StepRules.foreign(result);
@@ -84,7 +87,12 @@ public final class Stock implements StepRules {
 
     @Override
     public List<Class<? extends OrderEvent>> publishes() {
-        return List.of(StockChecked.class, StockReserved.class, OutOfStock.class, StockStopped.class);
+        return List.of(
+                StockChecked.class,
+                StockReserved.class,
+                StockPartlyReserved.class,
+                OutOfStock.class,
+                StockStopped.class);
     }
 
     @Override

@@ -84,7 +84,8 @@ class PackedBasketTest {
                         "",
                         "",
                         "SO-1",
-                        "[]");
+                        "[]",
+                        "");
         assertThat(packed.currency()).isEqualTo("EUR");
         assertThat(PackedBasket.of(encoded).sumOfLines()).isEqualTo(total);
     }

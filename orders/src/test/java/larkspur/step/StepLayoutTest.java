@@ -37,6 +37,7 @@ class StepLayoutTest {
             7,
             true,
             true,
+            ByteString.EMPTY,
             ByteString.EMPTY);
     private static final Call NEXT = new Call(Operation.AUTHORIZE, FULL, LATER, 2, true, 9);
     private static final Call UNDO = new Call(Operation.VOID, CallRequest.toUndo(FIRST), FIRST, 0, false, 0);
@@ -49,8 +50,9 @@ class StepLayoutTest {
             Cancellation.STOPPED);
 
     @Test
-    void aMemoSurvivesInASlotAndInAStoredCall() {
-        CallRequest request = FULL.withMemo(ByteString.copyFromUtf8("memo"));
+    void aMemoAndAnAmendedBasketSurviveInASlotAndInAStoredCall() {
+        CallRequest request =
+                FULL.withMemo(ByteString.copyFromUtf8("memo")).amendedTo(ByteString.copyFromUtf8("basket"));
         RecordWriter record = new RecordWriter();
         RequestRecord.write(request, record);
         assertThat(RequestRecord.read(new RecordReader(record.view()))).isEqualTo(request);

@@ -85,7 +85,8 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget(), features, random);
+        OrderEndpoints orders =
+                new OrderEndpoints(loop, shards, tokens, cluster.budget(), cluster.adapters(), features, random);
         SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget(), features);
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ShardEndpoints splits = new ShardEndpoints(cluster);

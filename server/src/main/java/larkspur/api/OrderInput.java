@@ -6,6 +6,7 @@ import static larkspur.api.JsonInput.MAX_SAFE_INTEGER;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,8 +14,10 @@ import larkspur.api.JsonInput.Shape;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
+import larkspur.events.v1.WaitTerms;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.platform.Feature;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a new order, and encodes its basket once and for all. Bodies that mean the same give the same bytes, in every release, so
@@ -33,7 +36,8 @@ final class OrderInput {
                     "claims",
                     "payment",
                     "reference",
-                    "private_metadata");
+                    "private_metadata",
+                    "on_shortage");
     private static final Shape LINE =
             Shape.requiring("sku", "quantity", "unit_price").allowing("metadata");
     private static final Shape ADDRESS = Shape.requiring("name", "line1", "city", "country")
@@ -52,6 +56,8 @@ final class OrderInput {
 
     private final Features features;
     private String currency = "";
+    private List<WaitTerms> waits = List.of();
+    private @Nullable WaitTerms shortage;
     private long sumOfLines;
     private long quantity;
     private long unitPrice;
@@ -65,12 +71,17 @@ final class OrderInput {
         PlaceOrder.Builder order = PlaceOrder.newBuilder();
         basket.clear();
         sumOfLines = 0;
+        waits = List.of();
+        shortage = null;
         in.document(ORDER, field -> {
             switch (field) {
                 case "lines" -> in.array(MAX_LINES, () -> line(in));
                 case "currency" -> currency = code(in, Currencies.KNOWN, Currencies.RULE);
                 case "payment_token" -> order.setPaymentToken(in.textOrEmpty());
-                case "ship_to" -> address(in);
+                case "ship_to" -> {
+                    readAddress(in, part);
+                    basket.message(Basket.SHIP_TO_FIELD_NUMBER, part);
+                }
                 case "adjustments" -> {
                     AdjustmentsInput adjustments = new AdjustmentsInput(in);
                     basket.bytes(
@@ -78,9 +89,14 @@ final class OrderInput {
                     order.setAdjustedBy(adjustments.sum());
                 }
                 case "waits" -> {
-                    if (WaitsInput.read(in, basket)) {
+                    waits = WaitsInput.read(in);
+                    if (!waits.isEmpty()) {
                         features.require(Feature.WAITS, field);
                     }
+                }
+                case "on_shortage" -> {
+                    features.require(Feature.AMENDMENTS, field);
+                    shortage = WaitsInput.readShortage(in);
                 }
                 case "metadata" ->
                     basket.bytes(
@@ -101,6 +117,12 @@ final class OrderInput {
         });
         if (total(order.getAdjustedBy()) > 0 && order.getPaymentToken().isEmpty()) {
             throw Problem.invalid("payment_token", "is missing or blank, and only a total of zero needs none");
+        }
+        for (int place = 0; place < waits.size(); place++) {
+            basket.bytes(Basket.WAITS_FIELD_NUMBER, waits.get(place).toByteArray());
+        }
+        if (shortage != null) {
+            basket.bytes(Basket.WAITS_FIELD_NUMBER, shortage.toByteArray());
         }
         basket.bytes(Basket.CURRENCY_FIELD_NUMBER, currency.getBytes(UTF_8));
         return order.setBasket(basket.toByteString()).setRepeatOnly(!Currencies.isInUse(currency));
@@ -137,7 +159,7 @@ final class OrderInput {
         sumOfLines = unitPrice > (TOO_HIGH - sumOfLines) / quantity ? TOO_HIGH : sumOfLines + unitPrice * quantity;
     }
 
-    private void address(JsonInput in) {
+    static void readAddress(JsonInput in, MessageEncoder part) {
         part.clear();
         in.object(ADDRESS, field -> {
             switch (field) {
@@ -157,7 +179,6 @@ final class OrderInput {
                 default -> throw new IllegalStateException(field);
             }
         });
-        basket.message(Basket.SHIP_TO_FIELD_NUMBER, part);
     }
 
     private static String code(JsonInput in, Set<String> known, String rule) {

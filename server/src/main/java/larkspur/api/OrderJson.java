@@ -30,6 +30,7 @@ import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
+import larkspur.intake.waits.Amendments;
 import larkspur.platform.Durations;
 
 /** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
@@ -52,6 +53,7 @@ final class OrderJson {
     private static final byte[] TRACKING_NUMBER = fragment(",'tracking_number':");
     private static final byte[] AWAITS_DISPATCH = fragment(",'awaits_dispatch':true");
     private static final byte[] TOTAL = fragment(",'total':");
+    private static final byte[] ORIGINAL_TOTAL = fragment(",'original_total':");
     private static final byte[] CURRENCY = fragment(",'currency':");
     private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
     private static final byte[] LINES = fragment(",'lines':");
@@ -142,7 +144,10 @@ final class OrderJson {
 
     private void order(Order order) {
         fetched = prefetch(order);
-        basket.read(order.getBasket());
+        basket.read(
+                order.hasAmendment()
+                        ? Amendments.appliedTo(order.getBasket(), order.getAmendment())
+                        : order.getBasket());
         json.raw(ID).string(order.getId());
         json.raw(CUSTOMER).string(order.getCustomer());
         json.raw(VERSION).number(order.getVersion());
@@ -163,6 +168,9 @@ final class OrderJson {
             json.raw(AWAITS_DISPATCH);
         }
         json.raw(TOTAL).number(order.getTotal());
+        if (order.hasAmendment()) {
+            json.raw(ORIGINAL_TOTAL).number(order.getAmendment().getOriginalTotal());
+        }
         json.raw(CURRENCY);
         basket.currency();
         times.write(json.raw(ACCEPTED_AT), order.getAcceptedAt());

@@ -102,6 +102,13 @@ final class Problem extends RuntimeException {
                                         .formatted(
                                                 entry, reply.getUnitsLeft(), request.hasRefund() ? "refund" : "ship"))
                         .in("lines");
+            case NOT_AMENDABLE ->
+                new Problem(
+                                409,
+                                "not_amendable",
+                                "%s %s. Nothing has changed."
+                                        .formatted(reply.getRefusedField(), reply.getRefusalCause()))
+                        .in(reply.getRefusedField());
             default -> of(reply.getRefusal());
         };
     }
@@ -183,7 +190,7 @@ final class Problem extends RuntimeException {
                         409,
                         "refund_too_large",
                         "The order's refunds, pending ones included, would come to more than its total.");
-            case LIMIT_REACHED, NO_SUCH_LINE, TOO_MANY_UNITS ->
+            case LIMIT_REACHED, NO_SUCH_LINE, TOO_MANY_UNITS, NOT_AMENDABLE ->
                 throw new IllegalArgumentException(refusal + " needs its reply");
             case TOO_MANY_REFUNDS ->
                 new Problem(
@@ -196,6 +203,13 @@ final class Problem extends RuntimeException {
             case WAIT_CLOSED ->
                 new Problem(
                         409, "wait_closed", "The order has been cancelled, or has ended before this wait was passed.");
+            case WAIT_PASSED ->
+                new Problem(
+                        409,
+                        "wait_passed",
+                        "The wait has been passed already, or has timed out, without this amendment. Read the order to see what it goes on with.");
+            case NO_SHORTAGE ->
+                new Problem(409, "no_shortage", "The warehouse has reported no shortage of this order's goods.");
             case NO_CARD_NEEDED ->
                 new Problem(
                         409,

@@ -1,46 +1,57 @@
 package larkspur.api;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import larkspur.api.JsonInput.Shape;
-import larkspur.events.v1.Basket;
+import larkspur.events.Gates;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
+import larkspur.intake.waits.PaymentWaits;
 import larkspur.platform.Durations;
 
-/** Checks the waits of a new order, and adds them to its basket. */
+/** Checks the waits of a new order. */
 final class WaitsInput {
     private static final int MOST_WAITS = 8;
     private static final Duration SHORTEST = Duration.ofSeconds(1);
     private static final Duration LONGEST = Duration.ofDays(366);
     private static final Shape WAIT = Shape.requiring("name", "before", "timeout", "then");
+    private static final Shape SHORTAGE = Shape.requiring("timeout");
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,31}");
 
     /** The steps open waits of these names themselves. */
-    private static final Set<String> RESERVED = Set.of("payment", "shortage");
+    private static final Set<String> RESERVED = Set.of(PaymentWaits.NAME, Gates.SHORTAGE);
 
     private WaitsInput() {}
 
-    /** Returns whether there are any. */
-    static boolean read(JsonInput in, MessageEncoder basket) {
+    static List<WaitTerms> read(JsonInput in) {
+        List<WaitTerms> waits = new ArrayList<>();
         Set<String> names = new HashSet<>();
-        return in.arrayOrEmpty(MOST_WAITS, () -> {
-                    WaitTerms.Builder terms = WaitTerms.newBuilder();
-                    in.object(WAIT, field -> {
-                        switch (field) {
-                            case "name" -> terms.setName(name(in, names));
-                            case "before" -> terms.setBefore(step(in));
-                            case "timeout" -> terms.setTimeoutMillis(timeout(in).toMillis());
-                            case "then" -> terms.setPassesAtTimeout(passes(in));
-                            default -> throw new IllegalStateException(field);
-                        }
-                    });
-                    basket.bytes(Basket.WAITS_FIELD_NUMBER, terms.build().toByteArray());
-                })
-                > 0;
+        in.arrayOrEmpty(MOST_WAITS, () -> {
+            WaitTerms.Builder terms = WaitTerms.newBuilder();
+            in.object(WAIT, field -> {
+                switch (field) {
+                    case "name" -> terms.setName(name(in, names));
+                    case "before" -> terms.setBefore(step(in));
+                    case "timeout" -> terms.setTimeoutMillis(timeout(in).toMillis());
+                    case "then" -> terms.setPassesAtTimeout(passes(in));
+                    default -> throw new IllegalStateException(field);
+                }
+            });
+            waits.add(terms.build());
+        });
+        return waits;
+    }
+
+    /** Reads {@code on_shortage}, which is one more wait. */
+    static WaitTerms readShortage(JsonInput in) {
+        WaitTerms.Builder terms = WaitTerms.newBuilder().setName(Gates.SHORTAGE).setBefore(Step.SHIPPING);
+        in.object(SHORTAGE, _ -> terms.setTimeoutMillis(timeout(in).toMillis()));
+        return terms.build();
     }
 
     /** Names are compared as they are here, wherever they are typed. */

@@ -132,6 +132,7 @@ final class CloudEvents {
             writeIfAny(json, "needs", wait.getNeeds() == Wait.Need.NOTHING ? "" : name(wait.getNeeds()));
             writeIfAny(json, "payment_reference", wait.getPaymentReference());
             writeIfAny(json, "decline_code", wait.getDeclineCode());
+            writeRaw(json, LinesJson.shortField(new JsonBuffer(), wait.getShortLines()));
         }
         if (event.hasStep()) {
             json.writeStringProperty("step", name(event.getStep()));

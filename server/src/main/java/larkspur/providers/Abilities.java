@@ -12,6 +12,9 @@ public final class Abilities {
     /** @param from the ability is required as soon as this feature is on */
     private record Required(String name, Feature from, Set<String> providers) {}
 
+    /** No cluster requires it, but no order is amended without it. */
+    static final String AMENDMENTS = "amendments";
+
     private static final Set<String> BOTH = Set.of("payment", "warehouse");
 
     private static final List<Required> REQUIRED = List.of(
@@ -25,7 +28,7 @@ public final class Abilities {
 
     /** All that a cluster of this release may require or use. */
     public static List<String> all() {
-        return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY))
+        return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY, AMENDMENTS))
                 .toList();
     }
 

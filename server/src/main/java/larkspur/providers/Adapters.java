@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
 
@@ -31,6 +32,23 @@ public final class Adapters {
             checked.add(adapter);
         }
         return List.copyOf(checked);
+    }
+
+    /** Whether some region of each provider has declared its abilities to this node. */
+    public boolean haveDeclared() {
+        return all.stream()
+                .collect(Collectors.toMap(CheckedAdapter::provider, CheckedAdapter::hasDeclared, Boolean::logicalOr))
+                .values()
+                .stream()
+                .allMatch(heard -> heard);
+    }
+
+    /** The name of an adapter that takes no amended order. */
+    public Optional<String> withoutAmendments() {
+        return all.stream()
+                .filter(adapter -> adapter.isKnownToLack(Abilities.AMENDMENTS))
+                .map(CheckedAdapter::name)
+                .findFirst();
     }
 
     /** A sentence for each adapter that gets no calls for what it lacks. */

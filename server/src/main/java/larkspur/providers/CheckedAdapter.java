@@ -102,6 +102,23 @@ final class CheckedAdapter implements HttpClient {
         return client.concurrency();
     }
 
+    String name() {
+        return name;
+    }
+
+    /** False while it has not been heard, since an adapter that is down must not stop the other regions' orders. */
+    boolean isKnownToLack(String ability) {
+        return declared != null && !declared.contains(ability);
+    }
+
+    boolean hasDeclared() {
+        return declared != null;
+    }
+
+    String provider() {
+        return provider;
+    }
+
     /** What keeps calls from this adapter, by its latest declaration. */
     Optional<String> shortfall() {
         return declared == null ? Optional.empty() : shortfallAt(clusterVersion.getAsInt());

@@ -25,6 +25,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Releases;
 import larkspur.platform.ShardMap;
+import larkspur.providers.Adapters;
 
 /** Nodes and shards, three of each at first, that answer as a test tells them to, and record what they were asked. */
 final class FakeCluster implements Cluster {
@@ -154,6 +155,11 @@ final class FakeCluster implements Cluster {
     @Override
     public void splitTo(int shards, String by, Consumer<Topology.Result> callback) {
         callback.accept(shards < shards() ? new Topology.Refused("No.") : new Topology.Done());
+    }
+
+    @Override
+    public Adapters adapters() {
+        return new Adapters(loop, () -> 0);
     }
 
     @Override

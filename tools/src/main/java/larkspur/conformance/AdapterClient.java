@@ -62,4 +62,9 @@ final class AdapterClient {
                 headers.with("content-type", "application/json"),
                 JsonMapper.shared().writeValueAsBytes(body));
     }
+
+    boolean declares(String ability) {
+        return get("/v1/adapter").list("abilities", "GET /v1/adapter").stream()
+                .anyMatch(name -> name.asString("").equals(ability));
+    }
 }

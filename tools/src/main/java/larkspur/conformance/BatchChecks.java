@@ -18,9 +18,7 @@ final class BatchChecks {
     private BatchChecks() {}
 
     static void batches(Caller caller) {
-        boolean declared = caller.adapter.get("/v1/adapter").list("abilities", "GET /v1/adapter").stream()
-                .anyMatch(name -> name.asString("").equals(Batches.ABILITY));
-        if (!declared) {
+        if (!caller.adapter.declares(Batches.ABILITY)) {
             return;
         }
         Operation operation = caller.calls.role().undoable().getFirst();

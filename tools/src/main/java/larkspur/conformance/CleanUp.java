@@ -30,8 +30,9 @@ final class CleanUp {
         require(undone.hasVerdict(), "its undo got %s", undone);
         LookUp found = caller.lookUp(made.order());
         long charged = Math.min(caller.calls.sample().amount, total(caller, found, Operation.CAPTURE));
-        long owed = (undone.result().equals("already_captured") ? caller.calls.sample().amount : charged)
-                - total(caller, found, Operation.REFUND);
+        long owed =
+                (undone.result().equals("already_captured") && charged == 0 ? caller.calls.sample().amount : charged)
+                        - total(caller, found, Operation.REFUND);
         if (owed > 0) {
             caller.succeed(caller.calls.refund(made.order(), owed));
         }

@@ -44,6 +44,9 @@ enum Rule {
     MEMOS("A memo comes back in look-ups and in the list of calls", ListChecks::memos),
     ERASURES("The notes of erasures can be listed by themselves", ListChecks::erasures),
     BATCHES("If the adapter declares batches, each call in one is judged and answered by itself", BatchChecks::batches),
+    AMENDMENTS(
+            "If the adapter declares amendments, it captures or books less than it has set aside",
+            AmendmentChecks::amendments),
     PAGES("A long list comes in pages that leave nothing out", ListChecks::pages);
 
     final String text;

@@ -34,6 +34,11 @@ final class PlaceJson {
                         .writeEndObject();
             }
             waits(out, contents.getWaitsList());
+            if (place.getShortageTimeoutMillis() != 0) {
+                out.writeObjectPropertyStart("on_shortage")
+                        .writeStringProperty("timeout", place.getShortageTimeoutMillis() + "ms")
+                        .writeEndObject();
+            }
             out.writeEndObject();
         }
         return bytes.toByteArray();

@@ -1,15 +1,21 @@
 package larkspur.load;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import larkspur.client.Address;
+import larkspur.client.Adjustment;
+import larkspur.client.Amendment;
 import larkspur.client.ApiRequests;
 import larkspur.client.LineUnits;
 import larkspur.client.NewRefund;
 import larkspur.client.Problem;
 import larkspur.client.Shipment;
 import larkspur.load.history.OrderJson;
+import larkspur.load.v1.AskedAmendment;
 import larkspur.load.v1.AskedRefund;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ExchangeOrBuilder;
 import larkspur.load.v1.Read;
@@ -41,7 +47,8 @@ public final class Requests {
                 }
                 yield switch (read.getChangeCase()) {
                     case CANCEL -> api.cancel(customer, read.getOrderId());
-                    case PASS -> api.pass(customer, read.getOrderId(), read.getPass(), "");
+                    case PASS ->
+                        api.pass(customer, read.getOrderId(), read.getPass(), amendmentOf(read.getAmendment()));
                     case WAKE -> api.wakePayment(customer, read.getOrderId());
                     case CARD ->
                         api.replaceCard(
@@ -105,6 +112,31 @@ public final class Requests {
                         new NewRefund(amount, linesOf(asked.getLinesList()), "return", Map.of()))
                 : api.refund(
                         customer, order, asked.getKey(), amount == 0 ? OptionalLong.empty() : OptionalLong.of(amount));
+    }
+
+    private static Amendment amendmentOf(AskedAmendment asked) {
+        Contents.Address to = asked.getShipTo();
+        List<Adjustment> adjustments = asked.getAdjustmentsList().stream()
+                .map(each -> new Adjustment(
+                        Adjustment.Kind.valueOf(each.getKind().toUpperCase(Locale.ROOT)),
+                        each.getAmount(),
+                        each.getLabel()))
+                .toList();
+        return new Amendment(
+                asked.getQuantitiesCount() == 0 ? null : asked.getQuantitiesList(),
+                asked.getReplacesAdjustments() ? adjustments : null,
+                asked.hasShipTo()
+                        ? new Address(
+                                to.getName(),
+                                to.getLine1(),
+                                to.getLine2(),
+                                to.getCity(),
+                                to.getRegion(),
+                                to.getPostalCode(),
+                                to.getCountry(),
+                                to.getPhone(),
+                                to.getEmail())
+                        : null);
     }
 
     private static List<LineUnits> linesOf(List<Units> lines) {

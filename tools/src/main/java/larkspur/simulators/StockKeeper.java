@@ -2,10 +2,10 @@ package larkspur.simulators;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import larkspur.simulators.Store.Table;
 import larkspur.transport.Exchange;
@@ -40,19 +40,34 @@ final class StockKeeper implements Stockroom {
 
     @Override
     public @Nullable String shortLines(List<Contents.Line> lines) {
-        Map<String, Long> taken = new HashMap<>();
+        String named = allot(lines).shortLines();
+        return Calls.given(
+                named.length() <= LONGEST_FIELD ? named : named.substring(0, named.lastIndexOf(',', LONGEST_FIELD)));
+    }
+
+    @Override
+    public @Nullable Part partOf(List<Contents.Line> lines) {
+        Part part = allot(lines);
+        return part.shortLines().length() <= LONGEST_FIELD
+                        && part.units().values().stream().anyMatch(units -> units > 0)
+                ? part
+                : null;
+    }
+
+    /** Earlier lines come first, if several have one SKU. */
+    private Part allot(List<Contents.Line> lines) {
+        Map<String, Long> taken = new TreeMap<>();
         StringJoiner named = new StringJoiner(",");
         for (int index = 0; index < lines.size(); index++) {
             Contents.Line line = lines.get(index);
             Long free = books.freeUnits(line.sku());
             long left = free == null ? Long.MAX_VALUE : Math.max(0, free - taken.getOrDefault(line.sku(), 0L));
-            taken.merge(line.sku(), (long) line.quantity(), Long::sum);
-            String entry = index + ":" + left;
-            if (left < line.quantity() && named.length() + entry.length() < LONGEST_FIELD) {
-                named.add(entry);
+            taken.merge(line.sku(), Math.min(left, line.quantity()), Long::sum);
+            if (left < line.quantity()) {
+                named.add(index + ":" + left);
             }
         }
-        return Calls.given(named.toString());
+        return new Part(taken, named.toString());
     }
 
     void set(String sku, @Nullable Long units, Instant now) {
@@ -107,7 +122,7 @@ final class StockKeeper implements Stockroom {
     private boolean has(Map<String, Long> basket) {
         for (Map.Entry<String, Long> units : basket.entrySet()) {
             Long free = books.freeUnits(units.getKey());
-            if (free != null && free < units.getValue()) {
+            if (free != null && Math.max(0, free) < units.getValue()) {
                 return false;
             }
         }

@@ -49,4 +49,12 @@ sealed interface Stockroom permits StockKeeper, StockBranch {
     default @Nullable String shortLines(List<Contents.Line> lines) {
         return null;
     }
+
+    /** The units that are to be had, by SKU, and the {@code short} that says so. */
+    record Part(Map<String, Long> units, String shortLines) {}
+
+    /** Of a basket that lacks units. Null if it can have none, if the counts are not known, or if its short lines are too many to name. */
+    default @Nullable Part partOf(List<Contents.Line> lines) {
+        return null;
+    }
 }

@@ -50,6 +50,7 @@ enum Flaw {
     STORES_NO_LOOK_UPS(Rule.ROWS, "leaves out a look-up"),
     LISTS_THE_POSITION_AFTER_TOO(Rule.ROWS, "only the position"),
     IGNORES_THE_REASON_ASKED_FOR(Rule.ERASURES, "must list only"),
+    CAPTURES_ONLY_WHOLE_HOLDS(Rule.AMENDMENTS, "a capture of less than its hold"),
     CURSOR_IS_A_POSITION(Rule.PAGES, "leave out 500 of 600"),
     ONE_PAGE_HAS_EVERYTHING(Rule.PAGES, "262144");
 

@@ -131,7 +131,9 @@ final class FlawedAdapter implements AutoCloseable {
                                 "id",
                                 flaw == Flaw.DRAWS_A_NEW_ID_EACH_TIME ? Calls.randomHex() : ID,
                                 "abilities",
-                                Stream.concat(Role.WAREHOUSE.abilities().stream(), Stream.of(Batches.ABILITY))
+                                Stream.concat(
+                                                Role.WAREHOUSE.abilities().stream(),
+                                                Stream.of(Batches.ABILITY, "amendments"))
                                         .filter(name -> flaw != Flaw.DECLARES_NO_GUARD || !name.equals("last_guard"))
                                         .toList()));
             case "fences" ->
@@ -247,6 +249,9 @@ final class FlawedAdapter implements AutoCloseable {
     }
 
     private HttpResponse call(String operation, String key, ObjectNode body, @Nullable String deadline) {
+        if (flaw == Flaw.CAPTURES_ONLY_WHOLE_HOLDS && body.has("amended")) {
+            return json(200, Map.of("result", "no_hold"));
+        }
         if (verdicts.containsKey(key) && flaw != Flaw.EXECUTES_A_REPEAT) {
             return json(200, verdicts.get(key));
         }

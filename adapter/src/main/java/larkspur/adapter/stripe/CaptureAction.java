@@ -21,6 +21,7 @@ import larkspur.adapter.Verdict;
  * hand, so the verdict goes by the amount that Stripe has received.
  */
 record CaptureAction(Intents intents, LostHolds lost) implements Action {
+    private static final String AMENDED = "amended";
     private static final Verdict CAPTURED = Verdict.of("captured");
     private static final Verdict NO_HOLD = Verdict.of("no_hold");
 
@@ -40,7 +41,13 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
             return NO_HOLD;
         }
         String intent = hold.get().plan().orElseThrow().get(Intents.INTENT);
-        return new Plan(Map.of(Intents.INTENT, intent, Intents.AMOUNT, Long.toString(amount.getAsLong())));
+        return new Plan(Map.of(
+                Intents.INTENT,
+                intent,
+                Intents.AMOUNT,
+                Long.toString(amount.getAsLong()),
+                AMENDED,
+                Boolean.toString(call.isAmended())));
     }
 
     @Override
@@ -51,14 +58,14 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
         long amount = Long.parseLong(plan.get(Intents.AMOUNT));
+        PaymentIntentCaptureParams.Builder capture =
+                PaymentIntentCaptureParams.builder().setAmountToCapture(amount);
+        if (Boolean.parseBoolean(plan.fields().get(AMENDED))) {
+            capture.putMetadata(Metadata.CAPTURED, Long.toString(amount));
+        }
         PaymentIntent intent;
         try {
-            intent = intents.service()
-                    .capture(
-                            plan.get(Intents.INTENT),
-                            PaymentIntentCaptureParams.builder()
-                                    .setAmountToCapture(amount)
-                                    .build());
+            intent = intents.service().capture(plan.get(Intents.INTENT), capture.build());
         } catch (StripeException e) {
             return judgeRefusal(intents.readAfter(e, plan), amount, e);
         }

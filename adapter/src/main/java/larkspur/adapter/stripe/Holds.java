@@ -53,6 +53,8 @@ final class Holds {
                 && captured(intent)
                         .filter(amount ->
                                 amount > 0 && intent.getAmount() != null && !amount.equals(intent.getAmount()))
+                        .filter(amount -> !Metadata.get(intent.getMetadata(), Metadata.CAPTURED)
+                                .equals(Optional.of(amount.toString())))
                         .isPresent()
                 && kept(intent).equals(Optional.of(0L));
     }

@@ -12,6 +12,9 @@ final class Metadata {
     static final String CUSTOMER = "larkspur_customer";
     static final String CLIENT_KEY_DIGEST = "larkspur_client_key_digest";
     static final String REFERENCE = "larkspur_reference";
+    /** Only on the intent of an amended order: what its own capture took, which may be less than the intent's amount. */
+    static final String CAPTURED = "larkspur_captured";
+
     static final String REFUND = "larkspur_refund";
 
     /** What a call may have given, and PostgreSQL can store. */

@@ -68,6 +68,11 @@ public final class StripeBackend implements Backend {
     }
 
     @Override
+    public boolean takesAmendments() {
+        return true;
+    }
+
+    @Override
     public void putBackLostCalls(String order, String customer) throws ProviderFailure {
         lost.putBack(order, customer, null);
     }

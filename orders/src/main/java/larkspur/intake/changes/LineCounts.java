@@ -11,6 +11,7 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.waits.Amendments;
 import larkspur.platform.Feature;
 import larkspur.spi.Transaction;
 
@@ -31,7 +32,7 @@ public final class LineCounts {
         if (asked.isEmpty()) {
             return Optional.empty();
         }
-        PackedBasket basket = PackedBasket.of(order.basket());
+        PackedBasket basket = PackedBasket.of(Amendments.basketOf(order));
         Map<Integer, Long> taken = earlier.flatMap(List::stream)
                 .collect(Collectors.groupingBy(LineUnits::getLine, Collectors.summingLong(LineUnits::getQuantity)));
         for (LineUnits units : asked) {

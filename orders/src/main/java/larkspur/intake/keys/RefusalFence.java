@@ -42,6 +42,8 @@ public final class RefusalFence {
             Refusal.WAITING_FULL,
             Refusal.LIMIT_REACHED,
             Refusal.NO_CARD_NEEDED,
+            Refusal.NOT_AMENDABLE,
+            Refusal.NO_SHORTAGE,
             Refusal.NO_SUCH_LINE,
             Refusal.TOO_MANY_UNITS,
             Refusal.NOT_CHARGED,

@@ -13,6 +13,7 @@ import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Wait;
+import larkspur.intake.waits.Shortages;
 
 /**
  * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
@@ -47,6 +48,12 @@ final class Milestones {
             }
             if (passes(before, reached, Step.STOCK)) {
                 events.add(event(Kind.STOCK_RESERVED));
+            }
+            int amendments = after.waits.getAmendment().getReceiptsCount();
+            if (amendments != before.waits.getAmendment().getReceiptsCount()) {
+                events.add(event(Kind.ORDER_AMENDED)
+                        .setOccasion(Integer.toString(amendments))
+                        .setTotal(after.total));
             }
             for (int place = 0; place < after.waits.getWaitsCount(); place++) {
                 addNews(before, after.waits.getWaits(place), events);
@@ -98,11 +105,13 @@ final class Milestones {
     }
 
     private static void addNews(OrderState before, Wait wait, List<FeedEvent.Builder> events) {
-        boolean isNew = before.waits.getWaitsList().stream()
-                .noneMatch(was -> was.getTerms().equals(wait.getTerms()) && was.getState() == wait.getState());
+        boolean isNew = !Shortages.isHidden(wait)
+                && before.waits.getWaitsList().stream()
+                        .noneMatch(was -> was.getTerms().equals(wait.getTerms()) && was.getState() == wait.getState());
         Wait.Builder told = Wait.newBuilder().setTerms(wait.getTerms());
         if (isNew && wait.getState() == Wait.State.OPEN) {
-            events.add(event(Kind.WAIT_OPENED).setWait(told.setUntil(wait.getUntil())));
+            events.add(event(Kind.WAIT_OPENED)
+                    .setWait(told.setUntil(wait.getUntil()).setShortLines(wait.getShortLines())));
         } else if (isNew && wait.getState() == Wait.State.PASSED) {
             events.add(event(Kind.WAIT_PASSED)
                     .setWait(told.setEnd(wait.getEnd().toBuilder().clearNote())));

@@ -48,10 +48,14 @@ public final class LostOrders {
         try {
             StoredOrder order = StoredOrder.get(tx, ref);
             if (gotBasket) {
+                boolean wasAmended = order.state().waits.hasAmendment();
                 // It may have been shown without its basket.
                 order.changeUnseen(state -> {
                     state.version++;
                     state.waits = state.erased ? Waits.withoutNotes(archived.getWaits()) : archived.getWaits();
+                    if (wasAmended || state.waits.hasAmendment()) {
+                        state.total = archived.getTotal();
+                    }
                 });
             }
             takeChanges(order, archived);

@@ -35,6 +35,7 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.Amendments;
 import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
@@ -114,7 +115,9 @@ final class RecoveredOrder {
                 .filter(ending -> ending.status() != stored.status)
                 .ifPresent(this::end);
         boolean toCancel = !order.state().isFinal()
-                && !Ruling.canGoOn(stored, PackedBasket.hasLines(order.subject().body()), note, ledger);
+                && !(Ruling.canGoOn(
+                                stored, PackedBasket.hasLines(order.subject().body()), note, ledger)
+                        && RecoveredWaits.canGoOn(order, ledger));
         if (order.status() == Status.CONFIRMED) {
             recoverCapture();
         } else if (order.state().isFinal()) {
@@ -394,6 +397,7 @@ final class RecoveredOrder {
                 .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())
                 .setFree(state.free)
+                .setAmended(Amendments.forSteps(order))
                 .setCardReplaced(ledger.wasCardReplaced() && PaymentWaits.checkoutOf(order) != null)
                 .build()));
         // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do

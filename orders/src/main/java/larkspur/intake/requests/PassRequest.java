@@ -1,20 +1,38 @@
 package larkspur.intake.requests;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import larkspur.intake.operator.ActionLog;
+import larkspur.intake.v1.Amendment;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
+import larkspur.intake.waits.AmendingPass;
 import larkspur.intake.waits.Passes;
 import larkspur.spi.Transaction;
 
-/** Passes one of an order's waits. A wait can be passed only once, so its name is all the key that the request needs. */
+/** Passes one of an order's waits. A wait can be passed only once, so its name and any amendment are all the key that the request needs. */
 record PassRequest(Request request) implements OrderChange {
     @Override
     public OrderName order() {
         return request.getPassWait().getOrder();
+    }
+
+    @Override
+    public Optional<String> key() {
+        if (!Passes.isJudged(request.getPassWait())) {
+            return Optional.empty();
+        }
+        Amendment.Receipt receipt = new AmendingPass(request.getPassWait()).receipt();
+        return Optional.of(receipt.getDigest() + " " + receipt.getAddressDigest());
+    }
+
+    @Override
+    public OptionalLong token() {
+        return OrderChange.given(
+                request.getPassWait().hasFencingToken(), request.getPassWait().getFencingToken());
     }
 
     @Override
@@ -29,7 +47,6 @@ record PassRequest(Request request) implements OrderChange {
 
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
-        return Optional.of(
-                Passes.outcome(request.getPassWait().getName(), archived).setRepeated(true));
+        return Optional.of(Passes.outcome(request.getPassWait(), archived).setRepeated(true));
     }
 }

@@ -33,6 +33,7 @@ import larkspur.events.OrderEvent.ShopperNeeded;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockChecked;
+import larkspur.events.OrderEvent.StockPartlyReserved;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.OrderWork;
@@ -55,6 +56,11 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.PaymentWaits;
+import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.Passes;
+import larkspur.intake.waits.PaymentWaits;
+import larkspur.intake.waits.Shortages;
+import larkspur.intake.waits.Timeouts;
 import larkspur.intake.waits.Waits;
 import larkspur.spi.Message;
 import larkspur.spi.Transaction;
@@ -94,6 +100,7 @@ public final class OrderSaga {
     private static final Set<Integer> DECISIVE = Events.typesOf(List.of(
             PaymentDeclined.class,
             ShopperNeeded.class,
+            StockPartlyReserved.class,
             OutOfStock.class,
             Undeliverable.class,
             ShipmentBooked.class,
@@ -110,7 +117,8 @@ public final class OrderSaga {
                 PaymentAuthorized.class,
                 (order, held) -> advance(order, new Fact.Authorized(held.holdExpiresAt(), held.reference())));
         on(PaymentWaived.class, (order, _) -> advance(order, new Fact.Reached(Step.STOCK)));
-        on(StockReserved.class, OrderSaga::reserved);
+        on(StockReserved.class, (order, whole) -> reserved(order, whole.holdExpiresAt(), ""));
+        on(StockPartlyReserved.class, (order, part) -> reserved(order, part.holdExpiresAt(), part.shortLines()));
         reactions.on(ShipmentBooked.class, Bookings::booked);
         reactions.on(PaymentCaptured.class, (work, _) -> captured(work));
         on(DispatchAnswered.class, Dispatches::answered);
@@ -168,7 +176,7 @@ public final class OrderSaga {
      */
     public static void ask(StoredOrder order, int owed, @Nullable Step stopFrom) {
         if ((owed & Lifecycle.CAPTURE) != 0) {
-            order.publish(new OrderConfirmed(order.state().total, order.currency()));
+            order.publish(new OrderConfirmed(order.state().total, order.currency(), Amendments.forSteps(order)));
         }
         if ((owed & Lifecycle.DISPATCH) != 0) {
             order.publish(new DispatchWanted(0));
@@ -241,12 +249,15 @@ public final class OrderSaga {
         return replay < order.state().replays.resumedIn();
     }
 
-    private static void reserved(StoredOrder order, StockReserved reserved) {
+    private static void reserved(StoredOrder order, long holdExpiresAt, String shortLines) {
         // This event may have overtaken payment's, and after a wait it is intake that tells shipping the expiry.
         if (order.state().hasWaits()
                 && order.state().holdExpiresAt == 0
                 && !order.state().isFinal()) {
-            order.changeUnseen(state -> state.holdExpiresAt = reserved.holdExpiresAt());
+            order.changeUnseen(state -> state.holdExpiresAt = holdExpiresAt);
+        }
+        if (order.state().hasWaits()) {
+            Shortages.reserved(order, shortLines);
         }
         advance(order, RESERVED);
     }

@@ -1,5 +1,6 @@
 package larkspur.intake.saga;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -29,6 +30,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
+import larkspur.intake.waits.Amendments;
 import larkspur.spi.Bytes;
 import larkspur.spi.v1.Envelope;
 
@@ -89,7 +91,10 @@ public final class Replays {
         }
         if (!paymentToken.isEmpty() && letters.remove(Step.PAYMENT) != null) {
             CallRequest authorization = CallRequest.toPay(
-                    order.state().total, PackedBasket.currency(order.subject().body()), paymentToken);
+                            order.state().total,
+                            PackedBasket.currency(order.subject().body()),
+                            paymentToken)
+                    .amendedTo(Amendments.forSteps(order));
             order.publish(
                     new Replayed(Step.PAYMENT, Scope.FOLLOW_UPS, OptionalLong.empty(), Optional.of(authorization)));
         }
@@ -179,7 +184,13 @@ public final class Replays {
     private static void announce(StoredOrder order, Step step, Scope scope, boolean renewed) {
         OrderState state = order.state();
         boolean knowsExpiry = step != Step.PAYMENT && (renewed || state.holdExpiresAt != 0);
-        order.publish(
-                new Replayed(step, scope, knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
+        ByteString amended = scope == Scope.RENEW_HOLD ? Amendments.forSteps(order) : ByteString.EMPTY;
+        order.publish(new Replayed(
+                step,
+                scope,
+                knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty(),
+                Optional.empty(),
+                amended.isEmpty() ? 0 : state.total,
+                amended));
     }
 }

@@ -37,7 +37,7 @@ public final class StockChecks {
 
     /** Starts a new order's saga. */
     public void start(StoredOrder order, PackedBasket basket, OrderPlaced placed) {
-        if (order.state().free || !soldOut.hasAnyOf(basket)) {
+        if (order.state().free || !soldOut.hasAnyOf(basket) || basket.takesWhatIsInStock()) {
             order.publish(placed);
             return;
         }

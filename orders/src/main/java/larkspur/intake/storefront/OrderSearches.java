@@ -25,6 +25,7 @@ import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.StampLead;
+import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -104,7 +105,9 @@ public final class OrderSearches {
                         Arrays.stream(order.history).mapToObj(entry -> acceptedAt + HistoryEntries.timeOf(entry)),
                         order.refunds.stream()
                                 .flatMap(refund -> Stream.of(refund.getRequestedAt(), refund.getSettledAt())),
-                        order.shipments.stream().map(Shipment::getAddedAt))
+                        order.shipments.stream().map(Shipment::getAddedAt),
+                        Waits.shown(order.waits).stream()
+                                .map(wait -> wait.getEnd().getAt()))
                 .flatMap(times -> times)
                 .anyMatch(time -> time != 0
                         && search.getChanged().getFrom() <= time

@@ -35,6 +35,7 @@ public final class PageRoom {
     public boolean takes(Copy copy) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
         return takes(row.getBasket().size()
+                + row.getWaits().getAmendment().getSerializedSize()
                 + sizeOf(row.getShipmentsList())
                 + sizeOfDetails(row.getRefundsList())
                 + sizeOf(row.getActionsList()));
@@ -42,6 +43,7 @@ public final class PageRoom {
 
     public boolean takes(StoredOrder order) {
         return takes(order.basket().size()
+                + order.state().waits.getAmendment().getSerializedSize()
                 + sizeOf(order.state().shipments)
                 + sizeOf(order.state().wishedShipments)
                 + sizeOfDetails(order.state().refunds)
@@ -50,6 +52,7 @@ public final class PageRoom {
 
     public boolean takes(Order order) {
         return takes(order.getBasket().size()
+                + order.getAmendment().getSerializedSize()
                 + sizeOf(order.getShipmentsList())
                 + sizeOfPending(order)
                 + sizeOfDetails(order.getRefundsList())

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import larkspur.events.Gates;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
@@ -96,7 +97,8 @@ public final class Storefront {
             return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
         List<WaitTerms> waits = PackedBasket.waits(request.getBasket());
-        if (!waits.isEmpty() && backlogs.areWaitsFull(tx)) {
+        // Other orders' long waits must not close the checkout, so on_shortage alone counts for nothing here.
+        if (!waits.isEmpty() && !Gates.isShortage(waits.getFirst()) && backlogs.areWaitsFull(tx)) {
             return refuse(Refusal.WAITING_FULL);
         }
         if (backlogs.audit.isDue(tx)) {
@@ -166,9 +168,9 @@ public final class Storefront {
                     .equals(kept.hasAddress() ? request.getBasket() : PersonalData.removedFrom(request.getBasket()));
         }
         PackedBasket asked = PackedBasket.of(request.getBasket());
+        long total = earlier.hasAmendment() ? earlier.getAmendment().getOriginalTotal() : earlier.getTotal();
         return kept.currency().isEmpty()
-                || (kept.currency().equals(asked.currency())
-                        && earlier.getTotal() == asked.sumOfLines() + request.getAdjustedBy());
+                || (kept.currency().equals(asked.currency()) && total == asked.sumOfLines() + request.getAdjustedBy());
     }
 
     public static Reply.Builder read(Transaction tx, ReadOrder request) {
@@ -194,6 +196,7 @@ public final class Storefront {
                         && reply.getOrder().getRefundsCount() == 0
                         && reply.getOrder().getShipmentsCount() == 0
                         && reply.getOrder().getWaitsCount() == 0
+                        && !reply.getOrder().hasAmendment()
                         && reply.getOrder().getPendingChangesCount() == 0
                         && mostBytes <= ReadRate.SMALL_BYTES
                 ? mostBytes

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
+import larkspur.events.Gates;
+
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Wishes;
+import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -31,32 +34,54 @@ public final class Passes {
         // The timer may be behind.
         Timeouts.endDueWaits(order);
         Wait wait = named(request.getName(), order.state().waits.getWaitsList()).orElse(null);
-        if (wait == null || order.state().isFinal()) {
-            return outcome(request.getName(), order.show()).setRepeated(!whole.getWished());
+        if (wait == null || order.state().isFinal() || Shortages.isHidden(wait)) {
+            return outcome(request, order.show()).setRepeated(!whole.getWished());
         }
-        if (wait.getAwaitsNote() || order.state().wishes(Decision.CANCELLED)) {
+        // Each amendment builds on the one before, and a shortage is judged by the latest.
+        boolean followsAnAmendment = isJudged(request) && order.state().waits.hasPendingAmendment();
+        if (wait.getAwaitsNote() || order.state().wishes(Decision.CANCELLED) || followsAnAmendment) {
             return Wishes.awaitNote(order).setRepeated(!whole.getWished());
         }
         if (wait.getState() == Wait.State.PASSED) {
-            return outcome(request.getName(), order.show()).setRepeated(!whole.getWished());
+            return outcome(request, order.show()).setRepeated(!whole.getWished());
+        }
+        if (isJudged(request)) {
+            AmendingPass amending = new AmendingPass(request);
+            Optional<Reply.Builder> refusal = amending.refusal(order, wait).or(() -> RefusalFence.challenge(tx, whole));
+            if (refusal.isPresent()) {
+                return refusal.get();
+            }
+            if (request.hasAmendment()) {
+                int place = order.state().waits.getWaitsList().indexOf(wait);
+                Waits.changeList(order, list -> list.setPendingAmendment(amending.result(order, place)));
+            }
         }
         Authorship.record(order, Verb.PASS, request.getName(), whole.getBy());
         pass(order, wait, request.getPass());
         return Wishes.awaitNote(order);
     }
 
-    /** The answer about a wait that can no longer change. Each refusal is final, so none needs a fence. */
-    public static Reply.Builder outcome(String name, Order order) {
-        Optional<Wait> wait = named(name, order.getWaitsList());
+    /** Whether the pass may be refused for a cause that can go away, and so must go through the {@link RefusalFence}. */
+    public static boolean isJudged(PassWait request) {
+        return request.hasAmendment() || request.getName().equals(Gates.SHORTAGE);
+    }
+
+    /** The answer about a wait that no pass can change now. */
+    public static Reply.Builder outcome(PassWait request, Order order) {
+        Optional<Wait> wait = named(request.getName(), order.getWaitsList());
         if (wait.isEmpty() && PackedBasket.hasLines(order.getBasket())) {
-            return Storefront.refuse(Refusal.NO_SUCH_WAIT);
+            return Storefront.refuse(
+                    request.getName().equals(Gates.SHORTAGE) ? Refusal.NO_SHORTAGE : Refusal.NO_SUCH_WAIT);
         }
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
                 wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
-        return passed && order.getStatus() != Status.CANCELLED
-                ? Reply.newBuilder().setOrder(order)
-                : Storefront.refuse(Refusal.WAIT_CLOSED);
+        if (!passed || order.getStatus() == Status.CANCELLED) {
+            return Storefront.refuse(Refusal.WAIT_CLOSED);
+        }
+        return request.hasAmendment() && !new AmendingPass(request).isPartOf(order.getAmendment())
+                ? Storefront.refuse(Refusal.WAIT_PASSED)
+                : Reply.newBuilder().setOrder(order);
     }
 
     static void pass(StoredOrder order, Wait wait, Pass pass) {
@@ -79,7 +104,9 @@ public final class Passes {
         Wait wait = state.waits.getWaits(place);
         Step before = wait.getTerms().getBefore();
         boolean atPayment = !state.free && (before == Step.PAYMENT || before == Step.DONE);
-        ByteString memo = wait.getEnd().toBuilder().clearNote().build().toByteString();
+        Pass.Builder noted = wait.getEnd().toBuilder().clearNote();
+ Amendments.pendingAt(state, place).map(Amendments::withoutAddress).ifPresent(noted::setAmendment);
+ ByteString memo = noted.build().toByteString();
         Notes.ask(
                 order,
                 Decision.PASSED,
@@ -93,8 +120,13 @@ public final class Passes {
     public static void noted(StoredOrder order, int place) {
         Wait wait = order.state().waits.getWaits(place);
         if (wait.getAwaitsNote()) {
-            Waits.change(
-                    order, wait::equals, passed -> passed.setAwaitsNote(false).setState(Wait.State.PASSED));
+            // One change, so that no version shows the pass without its amendment.
+            order.changeVisibly(state -> {
+                state.waits = state.waits.toBuilder()
+                        .setWaits(place, wait.toBuilder().setAwaitsNote(false).setState(Wait.State.PASSED))
+                        .build();
+                Amendments.follow(state);
+            });
             Waits.proceed(order);
         }
     }

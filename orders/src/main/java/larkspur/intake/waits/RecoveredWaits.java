@@ -3,7 +3,9 @@ package larkspur.intake.waits;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
+import larkspur.events.Operation;
 import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.ShortLines;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -25,11 +27,17 @@ public final class RecoveredWaits {
                 order,
                 wait -> wait.getState() == Wait.State.CLOSED,
                 wait -> wait.setState(Wait.State.AHEAD).clearEnd());
+        RecoveredAmendments.take(order, ledger);
+        ledger.made(Effect.RESERVATION)
+                .filter(verdict -> tellsWhatItHolds(order, verdict))
+                .ifPresent(verdict -> Shortages.reserved(order, isPartial(verdict) ? verdict.getCode() : ""));
         for (int place = 0; place < order.state().waits.getWaitsCount(); place++) {
             Wait wait = order.state().waits.getWaits(place);
             Optional<Verdict> note = ledger.note(Decision.PASSED, place);
             if (note.isPresent() && wait.getState() != Wait.State.PASSED) {
-                Pass noted = Bytes.decode(Pass.parser(), note.get().getMemo());
+                Pass noted = Bytes.decode(Pass.parser(), note.get().getMemo()).toBuilder()
+                        .clearAmendment()
+                        .build();
                 // The memo lacks the caller's words, which the copy has if it knew of this very pass.
                 Pass pass = wait.getEnd().getAt() == noted.getAt() ? wait.getEnd() : noted;
                 Waits.change(
@@ -40,6 +48,22 @@ public final class RecoveredWaits {
                                 .setEnd(pass));
             }
         }
+    }
+
+    /** No goods are booked for an address that has been lost, or from a reservation whose units are unknown. */
+    public static boolean canGoOn(StoredOrder order, Ledger ledger) {
+        return ledger.standing(Effect.BOOKING).isPresent()
+                || (!Amendments.lacksAddress(order.state().waits.getAmendment())
+                        && ledger.made(Effect.RESERVATION).stream()
+                                .allMatch(verdict -> tellsWhatItHolds(order, verdict)));
+    }
+
+    private static boolean tellsWhatItHolds(StoredOrder order, Verdict reservation) {
+        return !isPartial(reservation) || ShortLines.tellOfAReservation(reservation.getCode(), order.basket());
+    }
+
+    private static boolean isPartial(Verdict reservation) {
+        return Operation.Result.PARTLY_RESERVED.isIn(reservation);
     }
 
     /**
@@ -57,6 +81,7 @@ public final class RecoveredWaits {
                 order,
                 wait -> wait.getTerms().getBeforeValue() < gate.getNumber() && wait.getState() != Wait.State.PASSED,
                 wait -> wait.setState(Wait.State.PASSED).setAwaitsNote(false));
+        order.change(Amendments::follow);
         boolean held = gate == Step.DONE || Waits.holdsBack(order.state(), gate);
         WaitList.Builder list = Waits.lastingPartOf(order.state().waits)
                 .setReleasedBelow(gate.getNumber() + (held ? 0 : 1))

@@ -1,5 +1,6 @@
 package larkspur.intake.waits;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -106,6 +107,7 @@ public final class Waits {
         return Stream.concat(
                         list.getWaitsList().stream(),
                         Stream.of(list.getPayment().getWait()).filter(Wait::hasTerms))
+                .filter(wait -> !Shortages.isHidden(wait))
                 .map(wait -> wait.getState() == Wait.State.PASSED || wait.getState() == Wait.State.CLOSED
                         ? wait
                         : wait.toBuilder().clearEnd().build())
@@ -115,6 +117,9 @@ public final class Waits {
     /** The list as an erasure leaves it. */
     public static WaitList withoutNotes(WaitList list) {
         WaitList.Builder erased = list.toBuilder();
+        if (list.hasAmendment()) {
+            erased.setAmendment(Amendments.withoutAddress(list.getAmendment()));
+        }
         erased.getWaitsBuilderList().forEach(wait -> wait.getEndBuilder().clearNote());
         return erased.build();
     }
@@ -126,9 +131,13 @@ public final class Waits {
 
     /** What stays in the list when the order moves to another step. */
     static WaitList.Builder lastingPartOf(WaitList list) {
-        WaitList.Builder kept =
-                WaitList.newBuilder().addAllWaits(list.getWaitsList()).setTimerMillis(list.getTimerMillis());
-        return list.hasPayment() ? kept.setPayment(list.getPayment()) : kept;
+        return list.toBuilder()
+                .clearReleasedBelow()
+                .clearPaymentToken()
+                .clearBooking()
+                .clearMayRenew()
+                .clearRenewalDueMillis()
+                .clearRenewalAwaitsNote();
     }
 
     private static boolean holdsBack(Wait wait, Step gate) {
@@ -155,16 +164,17 @@ public final class Waits {
             Attempts.carryOn(state);
         });
         OrderState state = order.state();
+        ByteString amended = Amendments.forSteps(order);
         switch (gate) {
             case PAYMENT -> {
                 order.apply(new Fact.Resumed(Step.PAYMENT));
-                order.publish(
-                        new OrderPlaced(state.total, order.currency(), held.getPaymentToken(), order.acceptance()));
+                order.publish(new OrderPlaced(
+                        state.total, order.currency(), held.getPaymentToken(), order.acceptance(), amended));
             }
             case STOCK ->
-                order.publish(
-                        new ReservationWanted(state.holdExpiresAt, state.total, order.currency(), order.acceptance()));
-            case SHIPPING -> order.publish(new BookingWanted(state.holdExpiresAt));
+                order.publish(new ReservationWanted(
+                        state.holdExpiresAt, state.total, order.currency(), order.acceptance(), amended));
+            case SHIPPING -> order.publish(new BookingWanted(state.holdExpiresAt, amended));
             case DONE, UNRECOGNIZED -> order.tx().redeliver(Bytes.decode(Envelope.parser(), held.getBooking()));
         }
     }
@@ -177,7 +187,9 @@ public final class Waits {
                     .setAwaitsNote(false)
                     .setEnd(Pass.newBuilder().setAt(order.tx().wallMillis()).setBy(by));
         });
-        changeList(order, list -> list.clearPaymentToken().clearBooking().clearMayRenew());
+        changeList(
+                order,
+                list -> list.clearPaymentToken().clearBooking().clearMayRenew().clearPendingAmendment());
     }
 
     private static boolean any(StoredOrder order, Predicate<Wait> test) {

@@ -53,6 +53,8 @@ public enum Feature {
     STAND_INS(6),
     /** An order may wait before a step, until somebody passes it or the wait times out. */
     WAITS(6),
+    /** A pass may amend its order, and an order may wait for its shopper when the warehouse has only a part of it. */
+    AMENDMENTS(6),
     ;
 
     private final int firstVersion;

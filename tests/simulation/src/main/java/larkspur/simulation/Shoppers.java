@@ -44,6 +44,7 @@ final class Shoppers {
     private IntFunction<String> keys = key -> PLAIN_KEY + key;
     private @Nullable Checkouts checkouts;
     private Optional<Reviewers> reviewers = Optional.empty();
+    private Optional<Amenders> amenders = Optional.empty();
     private int baskets;
     private long walks;
     private boolean placing = true;
@@ -119,6 +120,11 @@ final class Shoppers {
         reviewers = Optional.of(new Reviewers(loop, dice, clients, () -> placing));
     }
 
+    /** From now on many passes amend their orders, and many orders take what is in stock. */
+    void amendOrders() {
+        amenders = Optional.of(new Amenders(loop, dice, clients, () -> placing));
+    }
+
     static boolean isDated(String key) {
         return !key.startsWith(PLAIN_KEY);
     }
@@ -160,6 +166,7 @@ final class Shoppers {
             checkouts.extend(place);
         }
         reviewers.ifPresent(each -> each.addWaits(place.getContentsBuilder()));
+        amenders.ifPresent(each -> each.extend(place));
         orders.add(order);
         place(order, 0);
         if (dice.chance(0.25)) {
@@ -199,6 +206,7 @@ final class Shoppers {
                     checkouts.about(answered);
                 }
                 reviewers.ifPresent(each -> each.about(answered.getOrders(0)));
+                amenders.ifPresent(each -> each.about(answered));
             } else if (answered.getHttpStatus() != 422 && resends < MOST_RESENDS && dice.chance(0.9)) {
                 loop.schedule(dice.millis(1, 3000), () -> place(order, resends + 1));
             }

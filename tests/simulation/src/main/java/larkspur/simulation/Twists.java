@@ -71,6 +71,9 @@ final class Twists {
         if (Extra.WAITS.isIn(seed) && !Extra.UPGRADE.isIn(seed)) {
             world.shoppers.askForWaits();
         }
+        if (Extra.AMENDMENTS.isIn(seed) && !Extra.UPGRADE.isIn(seed)) {
+            world.shoppers.amendOrders();
+        }
         boolean shortHolds = dice.chance(0.25);
         if (shortHolds) {
             world.story.count("runs with short holds", 1);

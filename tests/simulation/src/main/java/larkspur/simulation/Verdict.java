@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
@@ -17,6 +18,7 @@ import larkspur.intake.orders.Stamps;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
 import larkspur.platform.ShardMap;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Budgets;
@@ -24,6 +26,7 @@ import larkspur.verify.checks.Faults;
 import larkspur.verify.checks.Finding;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
+import larkspur.verify.evidence.AmendedContents;
 import larkspur.verify.evidence.ErasedContents;
 import larkspur.verify.evidence.ReturnedRefunds;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +49,8 @@ final class Verdict {
 
     /** Returns what is broken, in words. */
     List<String> on(List<Exchange> recorded, List<Exchange> audited) {
-        List<Exchange> all = ErasedContents.putBack(
-                Stream.concat(recorded.stream(), audited.stream()).toList());
+        List<Exchange> all = ErasedContents.putBack(AmendedContents.putBack(
+                Stream.concat(recorded.stream(), audited.stream()).toList()));
         List<Exchange> history = all.subList(0, recorded.size());
         List<Exchange> audit = all.subList(recorded.size(), all.size());
         List<Call> calls = world.providers.calls();
@@ -163,26 +166,35 @@ final class Verdict {
         Set<Long> whole = new HashSet<>();
         audit.forEach(page -> page.getOrdersList()
                 .forEach(order -> (order.getErased() ? erased : whole).add(order.getContentsDigest())));
-        history.stream()
+        Set<String> erasedOrders = audit.stream()
+                .flatMap(page -> page.getOrdersList().stream())
+                .filter(SeenOrder::getErased)
+                .map(SeenOrder::getId)
+                .collect(Collectors.toSet());
+        Stream<Contents.Address> later = history.stream()
+                .map(Exchange::getRead)
+                .filter(read -> read.getAmendment().hasShipTo() && erasedOrders.contains(read.getOrderId()))
+                .map(read -> read.getAmendment().getShipTo());
+        Stream<Contents.Address> first = history.stream()
                 .map(exchange -> exchange.getPlace().getContents())
                 .distinct()
                 .filter(contents ->
                         erased.contains(OrderJson.digest(contents)) && !whole.contains(OrderJson.digest(contents)))
-                .map(Contents::getShipTo)
-                .forEach(address -> {
-                    Address start = Address.newBuilder()
-                            .setName(address.getName())
-                            .setLine1(address.getLine1())
-                            .build();
-                    Set<Character> tables = world.fleet
-                            .leaders()
-                            .rowsWith(start.toByteString().toString(ISO_8859_1))
-                            .keySet();
-                    if (!tables.isEmpty()) {
-                        failures.add("P31: the tables " + tables + " still have the address of the erased "
-                                + address.getName());
-                    }
-                });
+                .map(Contents::getShipTo);
+        Stream.concat(first, later).forEach(address -> {
+            Address start = Address.newBuilder()
+                    .setName(address.getName())
+                    .setLine1(address.getLine1())
+                    .build();
+            Set<Character> tables = world.fleet
+                    .leaders()
+                    .rowsWith(start.toByteString().toString(ISO_8859_1))
+                    .keySet();
+            if (!tables.isEmpty()) {
+                failures.add(
+                        "P31: the tables " + tables + " still have the address of the erased " + address.getName());
+            }
+        });
     }
 
     private static long ordersIn(List<Exchange> pages) {

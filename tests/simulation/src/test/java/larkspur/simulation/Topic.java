@@ -22,6 +22,7 @@ import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.load.history.OrderJson;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenShipment;
 import larkspur.platform.Loop;
@@ -140,6 +141,7 @@ final class Topic implements Plant {
                     .filter(event -> !event.hasRefund()
                             && !event.hasShipment()
                             && !event.hasWait()
+                            && event.getKind() != FeedEvent.Kind.ORDER_AMENDED
                             && event.getKind() != FeedEvent.Kind.ORDER_ERASED)
                     .map(event -> event.getKind().name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(" "));
@@ -157,7 +159,8 @@ final class Topic implements Plant {
                     || !tellsWaits(events, order)
                     || !tellsRefunds(events, order)
                     || !tellsShipmentsAndErasure(events, order)
-                    || events.getFirst().getTotal() != order.getTotal()
+                    || events.getFirst().getTotal() != OrderJson.placedTotal(order)
+                    || !tellsAmendments(events, order)
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);
             }
@@ -182,6 +185,18 @@ final class Topic implements Plant {
                                         ? wait.getUntilMicros() != 0
                                         : wait.getState().equals("passed"))
                                 .toList()));
+    }
+
+    private static boolean tellsAmendments(List<FeedEvent> events, SeenOrder order) {
+        List<FeedEvent> told = events.stream()
+                .filter(event -> event.getKind() == FeedEvent.Kind.ORDER_AMENDED)
+                .toList();
+        return told.isEmpty()
+                ? !order.hasAmended()
+                : told.getLast().getTotal() == order.getTotal()
+                        && told.stream()
+                                .noneMatch(event ->
+                                        PackedBasket.of(event.getBasket()).hasAddress());
     }
 
     private static boolean tellsRefunds(List<FeedEvent> events, SeenOrder order) {
@@ -287,6 +302,7 @@ final class Topic implements Plant {
         List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
         Optional<FeedEvent> first = had.stream()
                 .filter(each -> each.getKind() == event.getKind()
+                        && each.getOccasion().equals(event.getOccasion())
                         && each.getWait().getTerms().equals(event.getWait().getTerms())
                         && each.getRefund().getId().equals(event.getRefund().getId())
                         && each.getShipment().getKeyDigest()

@@ -27,6 +27,9 @@ import tools.jackson.databind.json.JsonMapper;
  * skipped, and what can't be read throws a {@code JacksonException}.
  */
 public final class OrderJson {
+    /** The wait that is shown only once the warehouse has reserved a part. It is the last of an order's, and no part of its contents. */
+    public static final String SHORTAGE = "shortage";
+
     private static final Set<String> FINAL_STATUSES = Set.of("confirmed", "rejected", "cancelled");
     private static final Set<String> FINAL_OUTCOMES =
             Set.of("booked", "declined", "out_of_stock", "undeliverable", "cancelled");
@@ -35,6 +38,11 @@ public final class OrderJson {
 
     public static boolean isFinal(SeenOrder order) {
         return FINAL_STATUSES.contains(order.getStatus());
+    }
+
+    /** Its total before any amendment. */
+    public static long placedTotal(SeenOrder order) {
+        return order.hasAmended() ? order.getOriginalTotal() : order.getTotal();
     }
 
     public static long digest(Contents contents) {
@@ -128,6 +136,8 @@ public final class OrderJson {
                 case "decline_code" -> order.setDeclineCode(text(in));
                 case "short" -> order.addAllShortLines(units(in));
                 case "total" -> order.setTotal(in.getLongValue());
+                case "original_total" ->
+                    order.setOriginalTotal(in.getLongValue()).setAmended(Contents.getDefaultInstance());
                 case "amount_refunded" -> order.setAmountRefunded(in.getLongValue());
                 case "refunds" -> {
                     while (in.nextToken() == JsonToken.START_OBJECT) {
@@ -148,8 +158,10 @@ public final class OrderJson {
                         if (wait.getName().equals("payment")) {
                             order.setPaymentWait(wait);
                         } else {
-                            contents.addWaits(terms);
                             order.addWaits(wait);
+                            if (!wait.getName().equals(SHORTAGE)) {
+                                contents.addWaits(terms);
+                            }
                         }
                     }
                 }
@@ -177,6 +189,9 @@ public final class OrderJson {
                             awaitingNotes.contains(order.getRefunds(index).getId()));
         }
         Contents shown = contents.build();
+        if (order.hasAmended()) {
+            order.setAmended(shown);
+        }
         return order.setBasketLost(shown.getLinesCount() == 0)
                 .setErased(!shown.hasShipTo() && shown.getLinesCount() > 0 && shown.equals(erased(shown)))
                 .setContentsDigest(digest(shown))

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
@@ -132,8 +133,10 @@ final class ApiRules {
                 || (seen.getCharge().equals("charged") && !seen.getReason().isEmpty())) {
             return "its reason doesn't fit its status";
         }
-        if (origin != null && seen.getTotal() != Requests.total(origin.request().getContents())) {
-            return "its total is " + seen.getTotal() + ", but its lines and adjustments come to "
+        if (origin != null
+                && OrderJson.placedTotal(seen)
+                        != Requests.total(origin.request().getContents())) {
+            return "its total is " + OrderJson.placedTotal(seen) + ", but its lines and adjustments come to "
                     + Requests.total(origin.request().getContents());
         }
         return null;

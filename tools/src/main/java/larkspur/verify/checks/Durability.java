@@ -3,6 +3,7 @@ package larkspur.verify.checks;
 import static larkspur.verify.checks.Promise.P1;
 import static larkspur.verify.checks.Promise.P2;
 
+import larkspur.load.history.OrderJson;
 import larkspur.load.v1.SeenOrder;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
@@ -39,7 +40,7 @@ final class Durability {
 
     private static boolean isSameOrder(SeenOrder one, SeenOrder other) {
         return one.getContentsDigest() == other.getContentsDigest()
-                && one.getTotal() == other.getTotal()
+                && OrderJson.placedTotal(one) == OrderJson.placedTotal(other)
                 && one.getAcceptedMicros() == other.getAcceptedMicros();
     }
 }

@@ -25,7 +25,7 @@ final class Erasures {
                 if (state.order().getErased()) {
                     checkCause(order, state.first(), requests, terms, findings);
                     checkRest(order, state.first(), findings);
-                } else if (!state.order().getBasketLost()) {
+                } else if (!state.order().getBasketLost() && !state.order().getMayBeErased()) {
                     checkNotErasedBefore(order, state.last(), requests, terms, findings);
                 }
             }

@@ -4,6 +4,8 @@ import static larkspur.verify.checks.Promise.CONTRACT;
 import static larkspur.verify.checks.Promise.P6;
 
 import java.util.Comparator;
+import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.SeenWait;
 import larkspur.verify.evidence.OrderEvidence;
@@ -82,6 +84,9 @@ public final class Forward {
                                 is.getWaits(place).getState());
             }
         }
+        if (is.getTotal() > was.getTotal() || (was.hasAmended() && !keepsAmendment(was, is))) {
+            return "it lost an amendment";
+        }
         if (to.is("pending") && !from.is("pending")) {
             return "it became pending again";
         }
@@ -96,6 +101,23 @@ public final class Forward {
             return "it left stuck with no replay";
         }
         return null;
+    }
+
+    /** Only a further pass changes its contents again. An erasure or a restore may take parts of them. */
+    private static boolean keepsAmendment(SeenOrder was, SeenOrder is) {
+        Contents from = was.getAmended();
+        Contents to = is.getAmended();
+        boolean same = (is.getBasketLost()
+                        || was.getBasketLost()
+                        || OrderJson.erased(from).equals(OrderJson.erased(to)))
+                && (!from.hasShipTo() || !to.hasShipTo() || from.getShipTo().equals(to.getShipTo()));
+        return is.hasAmended() && (same || passedWaits(is) > passedWaits(was));
+    }
+
+    private static long passedWaits(SeenOrder order) {
+        return order.getWaitsList().stream()
+                .filter(wait -> wait.getState().equals("passed"))
+                .count();
     }
 
     /** A pass that came too late for an order's end may still have left its note, and a recovery can't tell which was first. */

@@ -26,7 +26,9 @@ record Lines(OrderEvidence order, Findings findings) {
             SeenOrder seen = state.order();
             checkShort(state.first());
             if (origin != null && seen.getRefundsCount() + seen.getShipmentsCount() > 0) {
-                Contents ordered = origin.request().getContents();
+                Contents ordered = seen.hasAmended() && !seen.getBasketLost()
+                        ? seen.getAmended()
+                        : origin.request().getContents();
                 checkUnits(
                         P29,
                         state.first(),
@@ -78,7 +80,7 @@ record Lines(OrderEvidence order, Findings findings) {
         String shown = sighting.order().getShortLinesList().stream()
                 .map(units -> units.getLine() + ":" + units.getQuantity())
                 .collect(Collectors.joining(","));
-        if (order.refusals(Step.STOCK).stream()
+        if (Stream.concat(order.refusals(Step.STOCK).stream(), order.partialReservations().stream())
                 .noneMatch(call -> call.getShortLines().equals(shown))) {
             findings.flag(
                     P20,

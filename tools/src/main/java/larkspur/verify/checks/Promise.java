@@ -36,6 +36,7 @@ public enum Promise {
     P32("An order leaves a wait only by a pass or a timeout", "waits"),
     P33("A customer's orders stay within their claims' limits", "claims"),
     P34("A payment waits for its shopper only as the order asked", "checkouts"),
+    P35("An order is booked and charged as its passes amended it", "amendments"),
     CONTRACT("Answers keep the API's rules", "sightings");
 
     public final String title;

@@ -63,17 +63,27 @@ final class Stock {
                 settings.get(Buckets.shardOf(Buckets.of(order.customer()), settings.size()));
         Call made = reservation.made();
         Call undo = reservation.undo();
-        for (int line = 0; line < made.getQuantitiesCount(); line++) {
-            String sku = made.getSkus(line);
+        Call trimming = order.executed("book").stream()
+                .filter(Call::getAmended)
+                .findFirst()
+                .orElse(null);
+        for (Map.Entry<String, Long> reserved : Requests.reserved(made).entrySet()) {
+            String sku = reserved.getKey();
+            long kept = trimming == null
+                    ? reserved.getValue()
+                    : Requests.units(trimming).getOrDefault(sku, 0L);
             NavigableMap<Long, Setting> ofSku = ofRegion.get(sku);
             if (ofSku == null) {
                 continue;
             }
             Map.Entry<Long, Setting> takenFrom = ofSku.floorEntry(made.getSeq());
+            if (trimming != null && !Objects.equals(takenFrom, ofSku.floorEntry(trimming.getSeq()))) {
+                count(sku, ofSku.floorEntry(trimming.getSeq()), kept - reserved.getValue());
+            }
             if (undo == null && order.end() != null && order.end().is("confirmed")) {
-                count(sku, takenFrom, made.getQuantities(line));
+                count(sku, takenFrom, kept);
             } else if (undo != null && !Objects.equals(takenFrom, ofSku.floorEntry(undo.getSeq()))) {
-                count(sku, ofSku.floorEntry(undo.getSeq()), -made.getQuantities(line));
+                count(sku, ofSku.floorEntry(undo.getSeq()), -kept);
             }
         }
     }
@@ -87,12 +97,17 @@ final class Stock {
     private static void checkHeld(OrderEvidence order, Sighting end, Findings findings) {
         Map<String, Long> held = new TreeMap<>();
         for (Effect reservation : order.liveAtEnd(Step.STOCK)) {
-            Requests.units(reservation.made()).forEach((sku, units) -> held.merge(sku, units, Long::sum));
+            Requests.reserved(reservation.made()).forEach((sku, units) -> held.merge(sku, units, Long::sum));
         }
         Origin origin = order.origin();
         boolean right;
         if (!end.is("confirmed")) {
             right = held.isEmpty() || order.mayHaveDismissedUndo(Step.STOCK);
+        } else if (order.executed("book").stream().anyMatch(Call::getAmended)) {
+            // That booking has freed the rest.
+            right = order.liveAtEnd(Step.STOCK).size() == 1
+                    && Requests.units(order.executed("book").getFirst()).entrySet().stream()
+                            .allMatch(booked -> booked.getValue() <= held.getOrDefault(booked.getKey(), 0L));
         } else if (origin == null) {
             right = order.liveAtEnd(Step.STOCK).size() == 1;
         } else {

@@ -20,15 +20,14 @@ import larkspur.verify.evidence.State;
  * sees to it that no wait goes back.
  */
 final class Waits {
-    private static final List<String> PLACES = List.of("payment", "stock", "shipping", "confirm");
-    private static final List<String> OPERATIONS = List.of("authorize", "reserve", "book", "capture");
+    static final List<String> PLACES = List.of("payment", "stock", "shipping", "confirm");
+    static final List<String> OPERATIONS = List.of("authorize", "reserve", "book", "capture");
 
     private Waits() {}
 
     static void check(OrderEvidence order, Terms terms, Findings findings) {
         Origin origin = order.origin();
-        List<Contents.Wait> waits =
-                origin == null ? List.of() : origin.request().getContents().getWaitsList();
+        List<Contents.Wait> waits = order.waits();
         for (Contents.Wait wait : waits) {
             findings.count(P32, 1);
             long passable = Math.min(
@@ -95,7 +94,8 @@ final class Waits {
                         request.getOrdersList().stream()
                                 .flatMap(shown -> named(new Sighting(shown, request), wait).stream())
                                 .anyMatch(shown -> !isPassed(shown));
-                    case 409 -> end != null && !end.isCalledOff();
+                    case 409 ->
+                        !Amendments.REFUSALS.contains(request.getProblem()) && end != null && !end.isCalledOff();
                     default -> request.getProblem().equals("no_such_wait");
                 })
                 .findFirst()
@@ -109,7 +109,11 @@ final class Waits {
 
     /** A request that got no answer may have had its effect too. */
     private static long firstPassMicros(OrderEvidence order, Contents.Wait wait) {
-        return passesOf(order, wait).mapToLong(Exchange::getSentMicros).min().orElse(Long.MAX_VALUE);
+        return passesOf(order, wait)
+                .filter(request -> !Amendments.REFUSALS.contains(request.getProblem()))
+                .mapToLong(Exchange::getSentMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static Stream<Exchange> passesOf(OrderEvidence order, Contents.Wait wait) {

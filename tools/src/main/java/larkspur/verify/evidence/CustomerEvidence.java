@@ -42,8 +42,8 @@ public record CustomerEvidence(
             List<Exchange> audit,
             List<Call> calls,
             Map<String, Long> ledgerErrorMicros) {
-        List<Exchange> exchanges = ErasedContents.putBack(
-                Stream.concat(history.stream(), audit.stream()).toList());
+        List<Exchange> exchanges = ErasedContents.putBack(AmendedContents.putBack(
+                Stream.concat(history.stream(), audit.stream()).toList()));
 
         Map<String, Intent> intents = new LinkedHashMap<>();
         Map<String, List<Sighting>> sightings = new LinkedHashMap<>();

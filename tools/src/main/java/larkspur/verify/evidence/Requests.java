@@ -3,6 +3,7 @@ package larkspur.verify.evidence;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import larkspur.load.v1.AskedAmendment;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
 import larkspur.simulators.v1.Call;
@@ -25,6 +26,29 @@ public final class Requests {
             total += adjustment.getAmount();
         }
         return total;
+    }
+
+    public static Contents amended(Contents contents, AskedAmendment asked) {
+        Contents.Builder amended = contents.toBuilder();
+        for (int line = 0; line < Math.min(asked.getQuantitiesCount(), contents.getLinesCount()); line++) {
+            amended.getLinesBuilder(line).setQuantity(asked.getQuantities(line));
+        }
+        if (asked.getReplacesAdjustments()) {
+            amended.clearAdjustments().addAllAdjustments(asked.getAdjustmentsList());
+        }
+        return (asked.hasShipTo() ? amended.setShipTo(asked.getShipTo()) : amended).build();
+    }
+
+    /** What a reservation has taken, by SKU. */
+    public static Map<String, Long> reserved(Call reservation) {
+        Call.Builder held = reservation.toBuilder();
+        if (reservation.getResult().equals("partly_reserved")) {
+            for (String entry : reservation.getShortLines().split(",", -1)) {
+                String[] numbers = entry.split(":", -1);
+                held.setQuantities(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+            }
+        }
+        return units(held.build());
     }
 
     /** By SKU, since two lines of one SKU may be sent on as one. */

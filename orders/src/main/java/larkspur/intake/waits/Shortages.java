@@ -1,0 +1,34 @@
+package larkspur.intake.waits;
+
+import larkspur.events.Gates;
+import larkspur.events.PackedBasket;
+import larkspur.events.ShortLines;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.v1.Wait;
+
+/**
+ * The wait of an order that takes what is in stock. It lies before shipping like any other, but nobody sees it unless the warehouse
+ * reserves less than was asked. A whole reservation passes it, and needs no note, since the warehouse's own record says as much.
+ */
+public final class Shortages {
+    private Shortages() {}
+
+    /** @param shortLines empty for a whole reservation */
+    public static void reserved(StoredOrder order, String shortLines) {
+        Waits.change(
+                order,
+                wait -> isHidden(wait) && wait.getState() == Wait.State.AHEAD,
+                wait -> wait.setShortLines(ShortLines.checked(shortLines, PackedBasket.of(order.basket())))
+                        .setState(shortLines.isEmpty() ? Wait.State.PASSED : Wait.State.AHEAD));
+    }
+
+    public static boolean isHidden(Wait wait) {
+        return Gates.isShortage(wait.getTerms()) && wait.getShortLines().isEmpty();
+    }
+
+    /** Empty unless the warehouse has reserved only a part. */
+    public static String shortLinesOf(OrderState order) {
+        return order.hasWaits() ? order.waits.getWaitsList().getLast().getShortLines() : "";
+    }
+}
