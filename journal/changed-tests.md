@@ -881,3 +881,14 @@ No fault, limit or checker changed. See [the two seeds](stand-ins.md#two-seeds-i
 | `LookUps` allows an open shard's look-ups while a node lacks sealed files after an early restore, and for 10 s afterwards | Such a shard opens with orders undecided, and must ask the providers about them once their files are back. It applies only to runs that restore early, which are all new |
 | `Closing` also waits until no sealed file is absent | Stricter: a file that never comes back now fails the run |
 A second reader accepts that from the diff. The word needs two lost disks and every node alive, so a shard that stalls after a single loss still fails its run.
+
+## Amendments, and challenges in the outside check
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `verify`, P2 and the API's rules | They hold `original_total`, if an order shows one, against the request | The new P35 holds `total` and the contents against the passes, and P6 lets no total rise. An order that shows `original_total` with no amending pass fails P35 |
+| `verify`, P19 and P20 | A call may be for any contents that the order's passes allow at its step | With no amending pass those are the request's, as before. A booking and a capture must be for what the order shows in the end |
+| `verify`, P32 | A 409 `not_amendable`, `wait_passed` or `no_shortage` needs no called-off order | P35 judges the first, and such a pass no longer counts as one that may have opened the way |
+| The outside check, `effects.py` | An unanswered challenge is a reason for `payment_declined` | Only for an order that has `payment`. D24 requires that the provider was asked at the timeout |
+| `check-provider`'s clean-up | It refunds what a look-up shows as captured, and the whole amount only if that is nothing | An amended capture takes less than the hold |
+| The workload `olist` | It has challenges, shortages, amendments and returns. Its refunds and parcels come after its last pass | They came while most orders still waited, and were refused. Fewer of its baskets have a sale's item, so that 0.6% meet a shortage |

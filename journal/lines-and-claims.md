@@ -35,10 +35,6 @@ A restore loses the claims of the orders that it loses. They could ride in the f
 
 The order keeps the warehouse's text in the field of the decline code, since no order has both. So no encoding changed.
 
-## Not built
-
-- `on_shortage` and `partly_reserved`, by which a shopper takes what is in stock. They need the amendment of a pass, and a `book` that frees the rest of a reservation.
-
 ## A restored wish kept its own amount
 
 Refunds now have a reason, metadata and times that no call spells, so a verdict updates the stored refund in place of replacing it. The first version kept the stored amount too.

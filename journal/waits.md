@@ -56,6 +56,5 @@ Time of day would keep `until` exact through an outage of the cluster, but one c
 
 ## What is left
 
-- A pass can't amend the order (`quantities`, `adjustments`, `ship_to`). The basket is immutable and each step learns it once, so an amendment must travel in the events that start the later steps, and in the pass's note, to outlast a restore.
 - The disk that a waiting order takes, and a burst of millions of timeouts, have not been measured. The default of `waiting-limit` rests on an estimate of a kilobyte.
 - The outside check has waits only in its scenario `waits`, with no restore and no renewal.

@@ -63,6 +63,9 @@ class Client:
     async def pass_wait(self, customer: str, order: str, name: str) -> Call:
         return await self._call("pass", "POST", customer, f"/{order}/waits/{name}/pass", self._storefront, order=order)
 
+    async def wake(self, customer: str, order: str) -> Call:
+        return await self._call("wake", "POST", customer, f"/{order}/waits/payment/wake", self._storefront, order=order)
+
     async def refund(self, customer: str, order: str, key: str, amount: int | None) -> Call:
         body = json.dumps({"amount": amount} if amount else {}).encode()
         headers = self._storefront | {"Idempotency-Key": key}

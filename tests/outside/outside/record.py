@@ -122,7 +122,7 @@ class Call(NamedTuple):
     One that had to come back with a token is also recorded up to that answer, under the kind `challenged`.
     """
 
-    # place, read, wait, foreign, forbidden, list, audit, replay, cancel, pass, refund, ship, erase or replay_all
+    # place, read, wait, foreign, forbidden, list, audit, replay, cancel, pass, wake, refund, ship, erase or replay_all
     kind: str
     node: int
     start: float

@@ -261,6 +261,6 @@ LANES = (
         Scenario("restore", partial(play_restores, marked=True), meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
-        Scenario("waits", _waits, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "D23")),
+        Scenario("waits", _waits, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "D23", "D24")),
     ),
 )

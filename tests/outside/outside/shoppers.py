@@ -49,6 +49,8 @@ class Shoppers:
                     return
                 if self.with_waits and number % 2 == 0:
                     tasks.create_task(self._shop_and_wait(number))
+                elif self.with_waits and number % 4 == 1:
+                    tasks.create_task(self._shop_and_be_challenged(number))
                 elif number % 80 == 19:
                     tasks.create_task(self._shop_in_tabs(number))
                 else:
@@ -106,6 +108,21 @@ class Shoppers:
             await self._pause(dice.uniform(0, 1.5 * WAIT_S))
             passes = (self._client.pass_wait(customer, view.id, "review") for _ in range(dice.randrange(3)))
             await asyncio.gather(*passes, *([self._client.cancel(customer, view.id)] if dice.random() < 0.2 else []))
+            await self._follow(view)
+
+    async def _shop_and_be_challenged(self, number: int) -> None:
+        """A new customer passes, fails or abandons a challenge. Wakes, true or false, race its timeout."""
+        dice, customer = random.Random(f"{self._seed}/{number}"), f"guest|{number}"
+        self.customers.add(customer)
+        token = f"tok_challenge{dice.choice(('', '_pass', '_pass', '_fail'))}_{2 * number}"
+        payment = {"interactive": True, "timeout": f"{WAIT_S}s"}
+        intent = self._intent(dice, 2 * number, customer, "only", payment=payment, payment_token=token)
+        if view := await self._place(intent):
+            for _ in range(dice.randrange(3)):
+                await self._pause(dice.uniform(0, WAIT_S))
+                await self._client.wake(customer, view.id)
+            if dice.random() < 0.1:
+                await self._client.cancel(customer, view.id)
             await self._follow(view)
 
     async def await_refunds(self, limit_s: float) -> None:

@@ -6,11 +6,10 @@ from itertools import pairwise
 from typing import Any
 
 from ..record import FINAL, NOT_RECORDED, Intent, Record, View, details, total
-from .evidence import EFFECTS, UNDO, Evidence, Order, Sighting, group
+from .evidence import EFFECTS, REJECTIONS, UNDO, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
-REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
 ENDINGS = ("captured", "voided", "released", "unbooked", "cancel", "replay", *REJECTIONS.values())
 PAYMENT_CALLS = ("authorize", "capture", "void")
 NEEDS = {
@@ -90,7 +89,7 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
         order, view
     ):
         yield "payment_reference or decline_code"
-    if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
+    if view.status == "rejected" and order.first(*order.refusals(view.reason)) > by:
         yield "rejected"
     if view.status == "cancelled" and not any(note.received <= by for note in order.notes()):
         yield "a cancellation's note"
@@ -106,7 +105,8 @@ def _words(order: Order, view: View) -> set[tuple[str | None, str | None]]:
     """The references and decline codes that it may show. Only at the end must a charged order have caught up."""
     calls = [entry for entry in order.entries if entry.payment_reference]
     if view.reason == "payment_declined":
-        return {(entry.payment_reference, entry.decline_code) for entry in calls if entry.result == "declined"}
+        refusals = order.refusals(view.reason)
+        return {(entry.payment_reference, entry.decline_code) for entry in calls if entry.result in refusals}
     if view.charge == "charged" and view == order.audited:
         captured = {effect.entry.contents["of"] for effect in order.effects["capture"]}
         return {(entry.payment_reference, None) for entry in calls if entry.key in captured}

@@ -18,6 +18,7 @@ UNDO = {"authorize": "void", "reserve": "release", "book": "unbook"}
 EFFECTS = (*UNDO, "capture", "dispatch")
 WAREHOUSE_CALLS = ("check", "reserve", "release", "book", "unbook", "dispatch")
 DECIDING_RESULTS = ("declined", "out_of_stock", "undeliverable", "booked")
+REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
 
 
 def group(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
@@ -71,6 +72,15 @@ class Order:
         went_on = any(entry.operation in UNDO for entry in self.entries)
         verdicts = (entry for entry in self.entries if not (went_on and entry.operation == "check"))
         return min((entry.at for entry in verdicts if entry.result in DECIDING_RESULTS), default=math.inf)
+
+    def is_challenged(self) -> bool:
+        return self.intent is not None and "payment" in self.intent.body and self.first("action_required") < math.inf
+
+    def refusals(self, reason: str | None) -> tuple[str, ...]:
+        """The results that can have rejected it for this reason. A challenge that never held is one."""
+        if reason == "payment_declined" and self.is_challenged() and self.first("authorized", "declined") == math.inf:
+            return ("action_required",)
+        return (REJECTIONS.get(reason or "", ""),)
 
     def is_free(self) -> bool:
         return self.intent is not None and total(self.intent.body) == 0

@@ -1,10 +1,10 @@
 package larkspur.client;
 
-import larkspur.platform.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import larkspur.platform.Durations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +24,10 @@ public record NewOrder(
         Map<String, String> privateMetadata,
         List<WaitTerms> waits,
         @Nullable Checkout payment,
- @Nullable OnShortage onShortage) {
+        @Nullable OnShortage onShortage) {
 
- /** How long the order waits for its shopper if the warehouse has only a part of it, as in {@code 10m}. */
- public record OnShortage(String timeout) {}
+    /** How long the order waits for its shopper if the warehouse has only a part of it, as in {@code 10m}. */
+    public record OnShortage(String timeout) {}
 
     public NewOrder {
         lines = List.copyOf(lines);
@@ -49,7 +49,19 @@ public record NewOrder(
             Address shipTo,
             List<Adjustment> adjustments,
             Map<String, String> metadata) {
-        this(lines, currency, paymentToken, shipTo, adjustments, metadata, List.of(), null, Map.of(), List.of(), null, null);
+        this(
+                lines,
+                currency,
+                paymentToken,
+                shipTo,
+                adjustments,
+                metadata,
+                List.of(),
+                null,
+                Map.of(),
+                List.of(),
+                null,
+                null);
     }
 
     public NewOrder withAdjustments(Adjustment... all) {
@@ -83,9 +95,11 @@ public record NewOrder(
     }
 
     /** If some goods are lacking, the order is not rejected. It opens the wait {@code shortage}, which an {@link Amendment} passes. */
- public NewOrder withOnShortage(Duration timeout) { return with(copy -> copy.onShortage = new OnShortage(Durations.text(timeout))); }
+    public NewOrder withOnShortage(Duration timeout) {
+        return with(copy -> copy.onShortage = new OnShortage(Durations.text(timeout)));
+    }
 
- /** Leaves out the payment token. */
+    /** Leaves out the payment token. */
     @Override
     public String toString() {
         return "NewOrder[lines=%s, currency=%s, shipTo=%s, adjustments=%s, metadata=%s, waits=%s]"
@@ -106,7 +120,8 @@ public record NewOrder(
                 copy.reference,
                 copy.privateMetadata,
                 copy.waits,
-                copy.payment, copy.onShortage);
+                copy.payment,
+                copy.onShortage);
     }
 
     /** A copy of the order's optional parts. */
@@ -124,6 +139,7 @@ public record NewOrder(
         @Nullable
         Checkout payment = NewOrder.this.payment;
 
-@Nullable OnShortage onShortage = NewOrder.this.onShortage;
+        @Nullable
+        OnShortage onShortage = NewOrder.this.onShortage;
     }
 }

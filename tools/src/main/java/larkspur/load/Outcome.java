@@ -17,8 +17,16 @@ enum Outcome {
     ERROR;
 
     /** These are right answers to a request that comes too early or too late for its order. */
-    private static final Set<String> NOT_IN_THIS_STATE =
-            Set.of("not_cancellable", "not_charged", "refund_too_large", "not_confirmed", "not_erasable");
+    private static final Set<String> NOT_IN_THIS_STATE = Set.of(
+            "not_cancellable",
+            "not_charged",
+            "refund_too_large",
+            "not_confirmed",
+            "not_erasable",
+            "wait_closed",
+            "wait_passed",
+            "no_card_needed",
+            "too_many_units");
 
     static Outcome of(Exchange exchange) {
         if (exchange.getHttpStatus() / 100 == 2

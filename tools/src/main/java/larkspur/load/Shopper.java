@@ -2,6 +2,7 @@ package larkspur.load;
 
 import java.util.List;
 import java.util.function.Consumer;
+import larkspur.load.history.OrderJson;
 import larkspur.load.v1.AskedRefund;
 import larkspur.load.v1.AskedShipment;
 import larkspur.load.v1.Exchange;
@@ -20,6 +21,7 @@ final class Shopper {
     private static final int WALK_PAGE = 2;
     private static final int WALK_PAGES = 5;
     private static final int READS_BEFORE_A_PAUSE = 2;
+    private static final int MOST_LOOKS_FOR_A_SHORTAGE = 12;
     /** More than a visit has. */
     private static final int LOOKS_BOUND = 128;
 
@@ -103,11 +105,8 @@ final class Shopper {
                                 request.setRead(Read.newBuilder().setOrderId(id).setCancel(true)),
                                 look.throughOtherNode(),
                                 _ -> {});
-                    case PASS ->
-                        call(
-                                request.setRead(Read.newBuilder().setOrderId(id).setPass(look.waitName())),
-                                look.throughOtherNode(),
-                                _ -> {});
+                    case CHANGE -> change(request, id, look);
+                    case SHORTAGE -> awaitShortage(request, id, look, MOST_LOOKS_FOR_A_SHORTAGE);
                     case PARTIAL_REFUND -> refund(request, id, Math.max(1, total / 2), look);
                     case REFUND -> refund(request, id, 0, look);
                     case SHIPMENT -> addShipment(request, id, "parcel-" + walk % 2, look);
@@ -124,6 +123,23 @@ final class Shopper {
     /** A shopper who polls takes a busy node's hint to pause. The three reads of `flash` are made all the same. */
     private boolean leavesOut(Visit.Look look, long nowMicros) {
         return look.isPoll() && ++reads > READS_BEFORE_A_PAUSE && nowMicros < quietUntilMicros;
+    }
+
+    private void change(Exchange.Builder request, String id, Visit.Look look) {
+        call(request.setRead(look.change().toBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
+    }
+
+    private void awaitShortage(Exchange.Builder request, String id, Visit.Look look, int looksLeft) {
+        call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), answer -> {
+            SeenOrder seen = answer.getOrdersCount() > 0 ? answer.getOrders(0) : SeenOrder.getDefaultInstance();
+            if (seen.getStep().equals("shipping") && seen.getShortLinesCount() > 0) {
+                at(answer.getAnsweredMicros(), next -> change(next, id, look));
+            } else if (looksLeft > 1
+                    && !OrderJson.isFinal(seen)
+                    && !seen.getStep().equals("shipping")) {
+                at(answer.getAnsweredMicros() + 1_000_000, next -> awaitShortage(next, id, look, looksLeft - 1));
+            }
+        });
     }
 
     private void remember(Exchange answer) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import larkspur.load.v1.Place;
+import larkspur.load.v1.Read;
 
 /**
  * All that one shopper means to do.
@@ -14,10 +15,17 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
     /** From the order's acceptance to its last read. */
     static final Duration LOOKING = Duration.ofSeconds(4);
 
-    /** @param after counted from the order's acceptance */
-    record Look(Kind kind, Duration after, boolean throughOtherNode, String waitName) {
+    /**
+     * @param after counted from the order's acceptance
+     * @param change what is sent, without the order's id, for the kinds that say so
+     */
+    record Look(Kind kind, Duration after, boolean throughOtherNode, Read change) {
         Look(Kind kind, Duration after, boolean throughOtherNode) {
-            this(kind, after, throughOtherNode, "");
+            this(kind, after, throughOtherNode, Read.getDefaultInstance());
+        }
+
+        static Look changing(Duration after, Read.Builder change) {
+            return new Look(Kind.CHANGE, after, false, change.build());
         }
 
         /** Whether it only reads, and is not the last to. */
@@ -38,8 +46,10 @@ record Visit(String customer, Place place, Optional<Duration> duplicateAfter, Li
         /** Several small pages, by their cursors. */
         WALK,
         CANCEL,
-        /** Somebody passes one of its waits. */
-        PASS,
+        /** The look's change is sent. */
+        CHANGE,
+        /** The shopper follows the order, and sends the look's change if it shows short lines. */
+        SHORTAGE,
         /** Half of the total. */
         PARTIAL_REFUND,
         /** All that is left. */

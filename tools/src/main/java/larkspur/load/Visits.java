@@ -140,19 +140,13 @@ final class Visits {
         }
         Optional<Duration> duplicateAfter = duplicateAfter(random);
         List<Visit.Look> looks = looks(random);
-        for (Workload.Wait wait : workload.waits()) {
-            if (random.nextDouble() < wait.share()) {
-                long timeout = wait.terms().getTimeoutMillis() - (wait.together() ? dueMicros / 1_000 : 0);
-                place.getContentsBuilder()
-                        .addWaits(wait.terms().toBuilder()
-                                .setTimeoutMillis(wait.together() ? Math.max(1_000, timeout) : timeout));
-                if (random.nextDouble() < wait.passedShare()) {
-                    Duration after = Duration.ofMillis(
-                            random.nextLong(1 + wait.passedWithin().toMillis()));
-                    looks.add(new Visit.Look(
-                            Visit.Kind.PASS, after, false, wait.terms().getName()));
-                }
-            }
+        if (!workload.waits().isEmpty()
+                || workload.challengedShare() + workload.shortageShare() + workload.returnedShare() > 0) {
+            new Detours(workload, place, looks, random)
+                    .draw(
+                            dueMicros,
+                            tokenPrefix.equals("tok"),
+                            saleSkus.contains(contents.getLines(0).getSku()));
         }
         return new Visit(customer, place.build(), duplicateAfter, looks);
     }

@@ -28,6 +28,9 @@ record Workload(
         double refundedShare,
         double shippedShare,
         double erasedShare,
+        double challengedShare,
+        double shortageShare,
+        double returnedShare,
         double declinedShare,
         double undeliverableShare,
         Reads reads,
@@ -47,9 +50,16 @@ record Workload(
 
     /** A wait that a share of the orders have. A share of those are passed within some time of their acceptance, and the rest time out.
      *
+     * @param amendedShare of the passes
      * @param together the timeout counts from the start of the run, so that all these waits end at about one moment
      */
-    record Wait(double share, Contents.Wait terms, boolean together, double passedShare, Duration passedWithin) {}
+    record Wait(
+            double share,
+            Contents.Wait terms,
+            boolean together,
+            double passedShare,
+            Duration passedWithin,
+            double amendedShare) {}
 
     record Step(Duration at, Action action) {}
 

@@ -34,6 +34,7 @@ final class WorkloadFile {
             "shop",
             "after-sales",
             "olist",
+            "checkout",
             "payment-refusing",
             "payment-hanging",
             "fragile-return",
@@ -150,6 +151,9 @@ final class WorkloadFile {
                 "refunded_share",
                 "shipped_share",
                 "erased_share",
+                "challenged_share",
+                "shortage_share",
+                "returned_share",
                 "declined_share",
                 "undeliverable_share",
                 "reads",
@@ -181,6 +185,9 @@ final class WorkloadFile {
                 file.get("refunded_share").share(),
                 file.get("shipped_share").share(),
                 file.get("erased_share").share(),
+                file.get("challenged_share").share(),
+                file.get("shortage_share").share(),
+                file.get("returned_share").share(),
                 declined,
                 undeliverable,
                 reads(file.get("reads")),
@@ -234,7 +241,16 @@ final class WorkloadFile {
     }
 
     private static Workload.Wait waitIn(Field field) {
-        field.only("share", "name", "before", "timeout", "together", "then", "passed_share", "passed_within");
+        field.only(
+                "share",
+                "name",
+                "before",
+                "timeout",
+                "together",
+                "then",
+                "passed_share",
+                "passed_within",
+                "amended_share");
         Contents.Wait terms = Contents.Wait.newBuilder()
                 .setName(oneOf(
                         field.get("name"), "[a-z0-9][a-z0-9_-]{0,31}", "a name of small letters, digits and hyphens"))
@@ -244,12 +260,18 @@ final class WorkloadFile {
                 .setThen(oneOf(field.get("then"), "pass|cancel", "pass or cancel"))
                 .build();
         boolean isPassed = field.get("passed_share").present();
+        Field amended = field.get("amended_share");
+        double amendedShare = amended.present() ? amended.share() : 0;
+        if (amendedShare > 0 && terms.getBefore().equals("confirm")) {
+            throw amended.refusal("must be 0 for a wait before confirm, which can't amend its order");
+        }
         return new Workload.Wait(
                 field.get("share").share(),
                 terms,
                 field.get("together").present() && field.get("together").flag(),
                 isPassed ? field.get("passed_share").share() : 0,
-                isPassed ? field.get("passed_within").duration() : Duration.ZERO);
+                isPassed ? field.get("passed_within").duration() : Duration.ZERO,
+                amendedShare);
     }
 
     private static String oneOf(Field field, String pattern, String expected) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Gates;
-
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Notes;
@@ -47,7 +46,8 @@ public final class Passes {
         }
         if (isJudged(request)) {
             AmendingPass amending = new AmendingPass(request);
-            Optional<Reply.Builder> refusal = amending.refusal(order, wait).or(() -> RefusalFence.challenge(tx, whole));
+            Optional<Reply.Builder> refusal =
+                    amending.refusal(order, wait).or(() -> RefusalFence.challenge(order.tx(), whole));
             if (refusal.isPresent()) {
                 return refusal.get();
             }
@@ -105,8 +105,8 @@ public final class Passes {
         Step before = wait.getTerms().getBefore();
         boolean atPayment = !state.free && (before == Step.PAYMENT || before == Step.DONE);
         Pass.Builder noted = wait.getEnd().toBuilder().clearNote();
- Amendments.pendingAt(state, place).map(Amendments::withoutAddress).ifPresent(noted::setAmendment);
- ByteString memo = noted.build().toByteString();
+        Amendments.pendingAt(state, place).map(Amendments::withoutAddress).ifPresent(noted::setAmendment);
+        ByteString memo = noted.build().toByteString();
         Notes.ask(
                 order,
                 Decision.PASSED,

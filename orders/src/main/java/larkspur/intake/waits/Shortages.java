@@ -14,7 +14,7 @@ import larkspur.intake.v1.Wait;
 public final class Shortages {
     private Shortages() {}
 
-    /** @param shortLines empty for a whole reservation */
+    /** Takes the warehouse's short lines, which are empty for a whole reservation. */
     public static void reserved(StoredOrder order, String shortLines) {
         Waits.change(
                 order,

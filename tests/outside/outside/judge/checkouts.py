@@ -1,0 +1,24 @@
+"""What the manual promises of payments that need their shoppers. A token says what its shopper does."""
+
+from .evidence import Evidence
+from .verdicts import Verdicts
+
+
+def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        if not (order.intent and order.audited and order.is_challenged()):
+            continue
+        token, story = order.intent.body["payment_token"], (order.intent, order.audited, *order.entries)
+        held_at = order.first("authorized") - evidence.slack_s
+        early = any(entry.operation == "reserve" and entry.received < held_at for entry in order.entries)
+        verdicts.expect("D24", not early, "goods were reserved before the payment held", *story)
+        if order.audited.reason != "payment_declined":
+            continue
+        verdicts.expect("D24", "_pass_" not in token, "a challenge that was passed counted as declined", *story)
+        if "_fail_" not in token:
+            due = order.first("action_required") + int(order.intent.body["payment"]["timeout"].removesuffix("s"))
+            asked = any(each.operation == "resume" and each.at > due - evidence.slack_s for each in order.entries)
+            verdicts.expect("D24", asked, "rejected though nobody asked the provider at the timeout", *story)
+
+
+CHECKS = (only_the_provider_ends_a_challenge,)
