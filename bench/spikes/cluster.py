@@ -4,6 +4,7 @@ import os
 import secrets
 import signal
 import ssl
+import statistics
 import struct
 import subprocess
 import time
@@ -140,6 +141,12 @@ class Cluster:
                 backlog = json.loads(text)["backlog"]
                 return None if backlog["unanswered_shards"] else backlog["moving"]
         return None
+
+    def busy_seconds(self) -> list[float]:
+        """How long each node's core has been busy, and last the mean of the load's cores."""
+        ticks = {words[0]: sum(map(int, words[1:4] + words[6:9])) for words in map(str.split, Path("/proc/stat").read_text().splitlines())}
+        seconds = {core: ticks[f"cpu{core}"] / os.sysconf("SC_CLK_TCK") for core in self.node_cores + self.load_cores}
+        return [*(seconds[core] for core in self.node_cores), statistics.mean(seconds[core] for core in self.load_cores)]
 
     def down(self) -> None:
         for child in self.children:

@@ -8,7 +8,7 @@ from events import Event
 
 LIMIT_MS = 50
 
-HEADING = "event taken low unplaced doubt p99 worst max read calm full backlog"
+HEADING = "event taken low unplaced doubt p99 worst max read calm full backlog cpu"
 LEGEND = """\
   taken     orders accepted a second
   low       the fewest orders settled a second in any 2 s, from the span's fourth second on
@@ -20,12 +20,13 @@ LEGEND = """\
   read      the worst second's read p99
   calm      the seconds until the last one with an accept p99 over 50 ms had ended
   full      the same for the last one in which an order was not accepted
-  backlog   the orders that were not final at the span's end, and the seconds in which a backlog had drained"""
+  backlog   the orders that were not final at the span's end, and the seconds in which a backlog had drained
+  cpu       the percent of the time for which each node's core was busy, and last the load's cores"""
 
 Row = dict[str, float]
 
 
-def lines(series: Path, events: list[Event], backlogs: dict[int, int]) -> list[str]:
+def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dict[int, list[float]]) -> list[str]:
     with series.open() as file:
         rows = [{column: float(value or 0) for column, value in row.items()} for row in csv.DictReader(file)]
     return [
@@ -34,6 +35,7 @@ def lines(series: Path, events: list[Event], backlogs: dict[int, int]) -> list[s
             describe([row for row in rows if start < row["second"] <= end]),
             describe_backlog({second - start: backlog for second, backlog in backlogs.items() if start <= second <= end},
                              rows[start]["offered"]),
+            "/".join(f"{100 * (after - before) / (end - start):.0f}" for before, after in zip(busy[start], busy[end], strict=True)),
         ])
         for start, end in itertools.pairwise(sorted({event.second for event in events}))
     ]
