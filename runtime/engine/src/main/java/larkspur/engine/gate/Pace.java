@@ -37,7 +37,7 @@ final class Pace {
         }
         if (own != null && shared.wasThrottledAfter(now - NANOS_TO_LEAVE)) {
             // The limit may be the whole provider's, so a backlog must not hit it all at once.
-            own.limitGrowth(now);
+            own.limitGrowth(part.servedPerSecond(now), now);
         }
         return own == null ? shared : own;
     }

@@ -228,9 +228,11 @@ final class Rate {
         }
     }
 
-    void limitGrowth(long now) {
+    /** @param servedPerSecond what its callers have lately had served, which a new branch has not counted */
+    void limitGrowth(double servedPerSecond, long now) {
         advance(now);
-        perSecond = Math.min(perSecond, MOST_GROWTH * Math.max(restartRate(), acceptedPerSecond()));
+        double traffic = Math.max(servedPerSecond, acceptedPerSecond());
+        perSecond = Math.min(perSecond, MOST_GROWTH * Math.max(restartRate(), traffic));
     }
 
     /** Requests a second, or infinity while the gate is open. */

@@ -49,6 +49,12 @@ final class ThrottledPart {
         return wasLastinglyHigh && now - throttledAt < LASTS_NANOS && part() > UNLIKE * other.part();
     }
 
+    /** A little under the mean of the last few seconds. */
+    double servedPerSecond(long now) {
+        fade(now);
+        return (calls - throttles) * (1 - FADING) * 1e9 / STEP_NANOS;
+    }
+
     private double part() {
         return throttles / (calls + 1);
     }

@@ -92,6 +92,17 @@ class CapacityTest {
                 .allMatch(node -> Double.isInfinite(node.gate.status().callsPerSecond()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2000, 4000", "1, 1000, 3000", "3, 6000, 15000"})
+    void staysFullThoughOnlyTheLastOperationOfEachBatchIsThrottled(int nodes, int rate, int capacity) {
+        Model model = Model.payment(nodes, rate);
+        model.batched = true;
+        returnsAfterOutage(model, capacity).run(10);
+        for (int span = 0; span < 10; span++) {
+            assertFullButStanding(model, 3);
+        }
+    }
+
     @Test
     void jitteredBackOffAloneCollapsesTheProvider() {
         Model model = Model.payment(12, 300);

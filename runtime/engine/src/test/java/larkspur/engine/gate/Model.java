@@ -27,6 +27,9 @@ final class Model {
     /** False for the rival: no gate, and a 429 backs off like any other failure. */
     boolean gated = true;
 
+    /** Whether a round's calls reach the provider at once and in order, as a batch's do. A limit then refuses only the last of each. */
+    boolean batched;
+
     /** Whether any circuit has been down at the turn of a tenth of a second. */
     boolean sawDown;
 
@@ -68,7 +71,7 @@ final class Model {
                 nodes.get(random.nextInt(nodes.size())).order(random.nextDouble());
             }
             for (int i = time.millis() % 5; i < nodes.size(); i += 5) {
-                nodes.get(i).stations.values().forEach(Station::dispatch);
+                nodes.get(i).dispatch();
             }
             sawDown |= time.millis() % 100 == 0 && stations().anyMatch(station -> station.circuit.isDown());
         }
@@ -122,10 +125,20 @@ final class Model {
     final class Node {
         final Gate gate = new AdaptiveGate(time::nanos, random.split(), nodes::size, provider);
         final Map<Op, Station> stations = new EnumMap<>(Op.class);
+        private final List<Runnable> batch = new ArrayList<>();
         long answers;
 
         Node() {
             ops.forEach(op -> stations.put(op, new Station(this, op)));
+        }
+
+        private void dispatch() {
+            stations.values().forEach(Station::dispatch);
+            if (!batch.isEmpty()) {
+                List<Runnable> calls = List.copyOf(batch);
+                batch.clear();
+                time.after(8, () -> calls.forEach(Runnable::run));
+            }
         }
 
         Call order(double luck) {
@@ -205,7 +218,11 @@ final class Model {
                 } else if (lane != Lane.SECOND) {
                     longestWaitMillis = Math.max(longestWaitMillis, time.millis() - call.queuedAt);
                 }
-                time.after(random.nextInt(5, 11), () -> send(call, permit, queue));
+                if (batched) {
+                    node.batch.add(() -> send(call, permit, queue));
+                } else {
+                    time.after(random.nextInt(5, 11), () -> send(call, permit, queue));
+                }
             }
         }
 
