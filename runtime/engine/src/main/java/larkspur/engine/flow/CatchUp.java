@@ -25,6 +25,12 @@ public final class CatchUp {
     /** The greatest such part that is taken in one step. While new calls wait, they cost less than they will. */
     private static final double MOST_AT_ONCE = 1.25;
 
+    /**
+     * A backlog that would otherwise outlast its outage may make the loop this many times as busy as other backlogs do. Accepts are then
+     * slower, but none is turned away, and every order of the outage is waiting too.
+     */
+    private static final double BUSIER_IF_BEHIND = 1.2;
+
     /** With a commit on top, a shopper who meets a longer stall waits over 50 ms. */
     private static final Duration LONGEST_GOOD_STALL = Duration.ofMillis(30);
 
@@ -117,7 +123,7 @@ public final class CatchUp {
     }
 
     /** A timer has run, as one does every few milliseconds while calls wait. */
-    public void polled(long setAt, long now, double headroom, int stores) {
+    public void polled(long setAt, long now, double usualHeadroom, int stores) {
         long waitingSince = setAt - polledAt < LONGEST_GAP_NANOS ? polledAt : setAt;
         extraPerSecond *= StrictMath.exp(-FADE * (waitingSince - polledAt) / 1e9);
         // Only up to when it was set, since the calls of a stall join after the timer that it delayed.
@@ -129,13 +135,14 @@ public final class CatchUp {
         overtakesSincePoll = 0;
         polledAt = now;
         double seconds = (now - waitingSince) / 1e9;
+        double newPerSecond = joinsPerSecond + overtakesPerSecond;
+        double headroom = usualHeadroom * (1 + (BUSIER_IF_BEHIND - 1) * behind(newPerSecond));
         double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
 
         // An outage ends for all stores at once, and their bursts together would swamp the node.
         double mostCredit = sawOutage ? Math.max(1, BURST / stores) : Math.max(BURST, joinsPerSecond);
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
-        double newPerSecond = joinsPerSecond + overtakesPerSecond;
         double change = holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond;
         boolean tooMuch = stalls && extraPerSecond > ENOUGH * newPerSecond;
         extraPerSecond += seconds * (tooMuch ? Math.min(change, -FADE * extraPerSecond) : change);
@@ -152,5 +159,12 @@ public final class CatchUp {
         double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, keptPerSecond));
         credit = Math.min(
                 mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
+    }
+
+    /** From 0 for a backlog that shrinks fast enough, to 1 for one that shrinks more slowly than it grew, while all new calls pass it. */
+    private double behind(double newPerSecond) {
+        return afterOutage && newPerSecond > 0
+                ? Math.clamp((ENOUGH - extraPerSecond / newPerSecond) / (ENOUGH - 1), 0, 1) * overtakesPerSecond / newPerSecond
+                : 0;
     }
 }

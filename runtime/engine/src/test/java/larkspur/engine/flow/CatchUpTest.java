@@ -6,11 +6,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.IntStream;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatchUpTest {
     @ParameterizedTest
@@ -52,7 +50,6 @@ class CatchUpTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A backlog gives way well before its node is full", withExceptions = KnownFailure.class)
     void aBacklogShrinksAsFastAsItGrewOnANodeThatCanJustDoThat() {
         Node node = new Node(2000, 4400);
         node.overtaking = true;
@@ -60,7 +57,7 @@ class CatchUpTest {
         double drained = node.run(90);
 
         assertThat(node.worstLatenessMillis).isLessThan(50);
-        KnownFailure.of(() -> assertThat(drained).as("old calls a second").isGreaterThan(2000));
+        assertThat(drained).as("old calls a second").isGreaterThan(2000);
     }
 
     @Test
