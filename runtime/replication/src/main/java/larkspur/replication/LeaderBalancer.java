@@ -1,6 +1,10 @@
 package larkspur.replication;
 
+import static larkspur.replication.NodeLoads.AT_EASE;
+import static larkspur.replication.NodeLoads.FOLLOWERS_PART;
 import static larkspur.replication.NodeLoads.GRAVE_MILLIS;
+import static larkspur.replication.NodeLoads.losesMoreCpu;
+import static larkspur.replication.NodeLoads.priceAt;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -18,22 +22,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a slow node give its groups to faster peers, as far as those have room, and says when it may take them back. The map's targets
+ * Has a slow or {@linkplain LoadEvener busy} node give its groups to faster peers, as far as those have room, and says when it may take them back. The map's targets
  * stay as they are, so the directory sees nothing to undo. See journal/leaving-a-sick-node.md.
  */
 final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
 
-    /** What a group costs a follower, as a part of what it costs its leader. */
-    private static final double FOLLOWERS_PART = 0.2;
-
     /** How busy a peer may become. Beyond this its own requests would miss their limit. */
     private static final double MOST_BUSY_HEIR = 0.8;
 
     private static final double MOST_BUSY_HEIR_IF_GRAVE = 0.95;
-
-    /** A loop that is no busier than this is not slow because of its load. */
-    private static final double AT_EASE = 0.6;
 
     /** From here on a node can't take a peer's group on top of its own without missing the limits. */
     private static final double NEAR_CAPACITY = 0.55;
@@ -49,12 +47,6 @@ final class LeaderBalancer {
     /** Taking groups over makes a node slow for a moment. */
     private static final Duration SETTLING = Duration.ofSeconds(4);
 
-    /** A slight lack of CPU takes this long to make as many requests late as one hand-over does. Many are over sooner. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-    /** A node that loses this much more of its CPU to its host than a peer does is fast only while it leads nothing. */
-    private static final double MORE_STOLEN = 0.15;
-
     /** Times the work of the median group. */
     private static final int HOT = 4;
 
@@ -66,6 +58,7 @@ final class LeaderBalancer {
     private long mayGiveAt;
     private long mayInheritAt;
     private long movedAt;
+    private long invitedAt;
 
     LeaderBalancer(Machine machine, NodeLoads loads) {
         this.self = machine.node();
@@ -74,6 +67,7 @@ final class LeaderBalancer {
         this.mayGiveAt = loop.nanoTime();
         this.mayInheritAt = mayGiveAt;
         this.movedAt = mayGiveAt;
+        this.invitedAt = mayGiveAt - SETTLING.toNanos();
         this.rest = new Rest(loop);
     }
 
@@ -92,6 +86,9 @@ final class LeaderBalancer {
         if (inherited > inheritedBefore) {
             movedAt = loop.nanoTime();
             giveNothingFor(SETTLING);
+        } else if (evensOut(replicas)) {
+            movedAt = loop.nanoTime();
+            giveNothingFor(ROUND);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
             giveNothingFor(DOUBT);
         } else if ((loop.nanoTime() - mayGiveAt >= 0 && !maySoonPass()) || loads.isRemote()) {
@@ -100,7 +97,7 @@ final class LeaderBalancer {
     }
 
     /**
-     * Whether this node has room to lead the group, and is likely to be well. It tries sooner for a leader that has been overloaded for
+     * Whether this node has room to lead the group, and is likely to be well. It tries sooner for a leader that has been busy for
      * seconds, and at once for a busy one that leads most of their groups. A leader that is to leave the group is never kept waiting.
      */
     boolean mayTakeBack(Replica replica, Collection<Replica> replicas) {
@@ -110,15 +107,16 @@ final class LeaderBalancer {
         }
         LoadReport own = loads.own();
         LoadReport leaders = loads.of(leader.node()).orElse(own);
-        double busyAfter = own.getBusyShare() + costOf(replica, leaders);
+        double busyAfter = own.getBusyShare() + loads.costOf(replica, leaders);
         LeaderCounts counts = LeaderCounts.of(replicas);
         boolean hasRoom = counts.isUnderHalf(self, 0)
                 ? busyAfter <= Math.max(AT_EASE, leaders.getBusyShare())
                 : busyAfter <= AT_EASE && replica.group().assignment().rank(self) == 0;
-        if (!hasRoom) {
+        if (!hasRoom || (busyAfter > AT_EASE && LoadEvener.wouldJoinHotGroups(replica, replicas))) {
             return false;
         }
-        boolean needed = leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own);
+        boolean needed = (leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own))
+                || (loads.lastingBusyShareOf(leader.node()) > LoadEvener.BUSY && busyAfter <= AT_EASE && !losesMoreCpu(own, leaders));
         boolean piled = leaders.getBusyShare() > AT_EASE
                 && NodeLoads.delayMillis(own) <= NodeLoads.SLOW_MILLIS
                 && counts.sharedWith(leader.node()).isPiledOn(leader.node(), self);
@@ -128,7 +126,30 @@ final class LeaderBalancer {
     /** This node has asked for a group back. Its reports show that work only later, so it takes no other's groups meanwhile. */
     void noteInvitation() {
         rest.noteTry();
+        invitedAt = loop.nanoTime();
         mayInheritAt = loop.nanoTime() + SETTLING.toNanos();
+    }
+
+    /** Hands one group on, if that evens out a load which has lasted since the last change of leaders. */
+    private boolean evensOut(Collection<Replica> replicas) {
+        if (loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos()) {
+            return false;
+        }
+        Optional<LoadEvener.Move> move = new LoadEvener(self, loads).choose(replicas);
+        move.ifPresent(chosen -> {
+            chosen.replica().giveWayTo(chosen.heir());
+            // The heir of a hot group may need this node for its lighter ones.
+            if (!chosen.partsHotGroups()) {
+                rest.begin();
+            }
+            LOG.info(
+                    "Handing {} to node {}, since this node's loop has for seconds been {}% busy, and that one's {}%",
+                    chosen.replica().group().id(),
+                    chosen.heir(),
+                    Math.round(100 * loads.lastingBusyShare()),
+                    Math.round(100 * loads.usualBusyShareOf(chosen.heir())));
+        });
+        return move.isPresent();
     }
 
     /** A peer that rests may be worse off once it leads. That is worth the risk only if the trouble here is plainly not load. */
@@ -154,15 +175,14 @@ final class LeaderBalancer {
                 && own.getBusyShare() < peer.getBusyShare() + CLEARLY_BUSIER;
     }
 
-    /** Whether a slight lack of CPU is only a few seconds old, or may be what the last hand-over has left. */
+    /** Whether a slight lack of CPU is only a few seconds old, or a queue may be what the last hand-over has left. */
     private boolean maySoonPass() {
+        if (loads.isMostlyQueueing() && loop.nanoTime() - invitedAt < SETTLING.toNanos()) {
+            return true;
+        }
         return loads.isOnlyShortOfCpu()
                 && (loads.own().getBestMillis() <= NodeLoads.SLOW_MILLIS
-                        || loop.nanoTime() - movedAt < PATIENCE.toNanos());
-    }
-
-    private static boolean losesMoreCpu(LoadReport node, LoadReport peer) {
-        return node.getStolenShare() > peer.getStolenShare() + MORE_STOLEN;
+                        || loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos());
     }
 
     private void giveNothingFor(Duration time) {
@@ -178,12 +198,12 @@ final class LeaderBalancer {
                 .toList();
         long usualBytes = LeaderCounts.usualLastingBytes(replicas);
         LeaderCounts counts = LeaderCounts.of(replicas);
-        // Half may be enough for a node that is only a little slow.
-        int most = delayMillis >= GRAVE_MILLIS ? led.size() : Math.ceilDiv(led.size(), 2);
+        int most = mostToGive(led.size(), delayMillis);
         Map<Integer, Double> added = new HashMap<>();
         Map<Integer, Integer> taken = new HashMap<>();
         IntPredicate underHalf = node -> counts.sharedWith(node).isUnderHalf(node, taken.getOrDefault(node, 0));
-        Comparator<Integer> fullLast = Comparator.comparing(node -> !underHalf.test(node));
+        Comparator<Integer> fullLast = Comparator.<Integer, Boolean>comparing(node -> !underHalf.test(node))
+                .thenComparingDouble(node -> loads.usualBusyShareOf(node) + added.getOrDefault(node, 0.0));
         // A slight lack of CPU would only move to an heir that became as busy as this node.
         double evenShare =
                 loads.isOnlyShortOfCpu() ? loads.own().getBusyShare() - CLEARLY_BUSIER : Double.POSITIVE_INFINITY;
@@ -195,10 +215,10 @@ final class LeaderBalancer {
                         && given < most
                         && (isSickBeside(peer) || underHalf.test(node))
                         && !isTheTrouble(replica, usualBytes, peer)
-                        && peer.getBusyShare() + added.getOrDefault(node, 0.0) + costOf(replica, peer)
+                        && peer.getBusyShare() + added.getOrDefault(node, 0.0) + loads.costToHeir(replica, peer)
                                 <= Math.min(mostBusy(peer), evenShare)) {
-                    evenShare -= costOf(replica, peer);
-                    added.merge(node, costOf(replica, peer), Double::sum);
+                    evenShare -= loads.costToHeir(replica, peer);
+                    added.merge(node, loads.costToHeir(replica, peer), Double::sum);
                     replica.giveWayTo(node);
                     taken.merge(node, 1, Integer::sum);
                     given++;
@@ -222,6 +242,14 @@ final class LeaderBalancer {
         }
     }
 
+    /** Half may be enough for a node that is only a little slow, or has a queue. The queue must have time to go before the last group does. */
+    private int mostToGive(int led, int delayMillis) {
+        if (loads.isMostlyQueueing()) {
+            return led == 1 && loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos() ? 0 : Math.ceilDiv(led, 2);
+        }
+        return delayMillis >= GRAVE_MILLIS ? led : Math.ceilDiv(led, 2);
+    }
+
     /** A node that sheds orders may sleep for nearly half of the time, and yet have long queues. */
     private boolean isLoaded() {
         return loads.own().getBusyShare() > AT_EASE || loads.isMostlyQueueing();
@@ -237,6 +265,10 @@ final class LeaderBalancer {
         if (NodeLoads.delayMillis(heir) > NodeLoads.SLOW_MILLIS) {
             return AT_EASE;
         }
+        if (heir.getResting()) {
+            // Its own groups may have been too much for it.
+            return LoadEvener.BUSY;
+        }
         return NodeLoads.delayMillis(loads.own()) >= GRAVE_MILLIS && !mayBeLoad(heir)
                 ? MOST_BUSY_HEIR_IF_GRAVE
                 : MOST_BUSY_HEIR;
@@ -249,14 +281,5 @@ final class LeaderBalancer {
         boolean hotOfLate =
                 replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
         return (hotNow || hotOfLate) && isLoaded() && !losesMoreCpu(own, peer);
-    }
-
-    /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */
-    private double costOf(Replica replica, LoadReport peer) {
-        return (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * Math.min(priceAt(loads.own()), priceAt(peer));
-    }
-
-    private static double priceAt(LoadReport node) {
-        return node.getBusyShare() / Math.max(1.0, node.getWork());
     }
 }

@@ -44,7 +44,7 @@ record LeaderCounts(List<Replica> groups) {
         return 2 * ledBy(node) > groups.size() && ledBy(node) > ledBy(other) + 1;
     }
 
-    private long ledBy(int node) {
+    long ledBy(int node) {
         return groups.stream()
                 .flatMap(replica -> Stream.ofNullable(replica.leadership()))
                 .filter(leader -> leader.node() == node)

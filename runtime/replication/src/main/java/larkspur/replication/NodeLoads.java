@@ -27,6 +27,8 @@ final class NodeLoads {
     /** Well under the first, so that the lead does not go to and fro. */
     private static final int FIT_MILLIS = 20;
 
+    private static final double MORE_STOLEN = 0.15;
+
     private static final Duration MEMORY = Duration.ofSeconds(3);
 
     /** Idle nodes send nothing, and so count as fit. */
@@ -40,7 +42,17 @@ final class NodeLoads {
     /** A full link delivers a burst in each round trip. A longer gap is silence. */
     private static final int LONGEST_GAP_PULSES = 2;
 
+    /** What a group costs a follower, as a part of what it costs its leader. */
+    static final double FOLLOWERS_PART = 0.2;
+
+    /** A loop that is no busier than this is not slow because of its load. */
+    static final double AT_EASE = 0.6;
+
+    /** Many spells of stolen CPU are over sooner than a hand-over has paid for itself. */
+    static final Duration LASTING = Duration.ofSeconds(5);
+
     private static final class Peer {
+        final Samples busyPercents = lastingSamples();
         final Samples roundTrips = new Samples(REPORTS_A_SECOND);
         LoadReport report = LoadReport.getDefaultInstance();
         long heardAt;
@@ -70,7 +82,8 @@ final class NodeLoads {
     private final LoadMonitor monitor;
     private final Network network;
     private final Map<Integer, Peer> peers = new HashMap<>();
-    private final Samples delays = new Samples(5 * REPORTS_A_SECOND);
+    private final Samples delays = lastingSamples();
+    private final Samples busyPercents = lastingSamples();
     private final long startedAt;
     private long idleFrom;
     private LoadReport own = LoadReport.getDefaultInstance();
@@ -112,6 +125,7 @@ final class NodeLoads {
                 .setWork((float) work)
                 .setSentNanos(now)
                 .build();
+        busyPercents.add(Math.round(100 * own.getBusyShare()));
         idleFrom = work > 0 ? now + IDLE_AFTER.toNanos() : idleFrom;
         if (now - idleFrom >= 0) {
             return;
@@ -129,6 +143,52 @@ final class NodeLoads {
 
     LoadReport own() {
         return own;
+    }
+
+    /** How busy this node has been for nine tenths of {@link #LASTING}, at least. */
+    double lastingBusyShare() {
+        return lasting(busyPercents);
+    }
+
+    /** The same for a peer, or zero. */
+    double lastingBusyShareOf(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? 0 : lasting(peer.busyPercents);
+    }
+
+    private static double lasting(Samples percents) {
+        return percents.reachedBy(0.9) / 100.0;
+    }
+
+    /** How busy a peer that has been heard has been for three quarters of that time, at most. It is never less than its last report's. */
+    double usualBusyShareOf(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? 1 : Math.max(peer.report.getBusyShare(), peer.busyPercents.reachedBy(0.25) / 100.0);
+    }
+
+    /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */
+    double costOf(Replica replica, LoadReport peer) {
+        return (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * Math.min(priceAt(own), priceAt(peer));
+    }
+
+    /** The same for a peer that is to take the group. One that is busy already has shown its own price. */
+    double costToHeir(Replica replica, LoadReport heir) {
+        return heir.getBusyShare() > AT_EASE
+                ? (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * priceAt(heir)
+                : costOf(replica, heir);
+    }
+
+    static double priceAt(LoadReport node) {
+        return node.getBusyShare() / Math.max(1.0, node.getWork());
+    }
+
+    /** A node that loses much more of its CPU to its host than a peer does is fast only while it leads nothing. */
+    static boolean losesMoreCpu(LoadReport node, LoadReport peer) {
+        return node.getStolenShare() > peer.getStolenShare() + MORE_STOLEN;
+    }
+
+    private static Samples lastingSamples() {
+        return new Samples((int) LASTING.toSeconds() * REPORTS_A_SECOND);
     }
 
     /** Whether this node is at most a little slow, and only because work queues for its CPU. */
@@ -209,6 +269,7 @@ final class NodeLoads {
     private void hear(int node, LoadReport report) {
         Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
         peer.report = report;
+        peer.busyPercents.add(Math.round(100 * report.getBusyShare()));
         peer.heardAt = loop.nanoTime();
         peer.activePulses = 0;
         // A report that has waited out a pause of this node times the pause, both here and as an echo.

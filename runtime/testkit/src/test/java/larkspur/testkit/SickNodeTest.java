@@ -47,6 +47,7 @@ class SickNodeTest {
     private Duration costOfOtherWrites = WRITE_COST;
     private Duration costOfNodeOnesWrites = WRITE_COST;
     private int weightOfGroupZero = 1;
+    private int weightOfGroupThree = 1;
     private final List<Integer> stallsIfLeading = new ArrayList<>();
     private boolean reportsAreLost;
     private int reportsStillReach = -1;
@@ -85,6 +86,31 @@ class SickNodeTest {
         assertThat(run(60)).isLessThan(LIMIT);
         assertThat(terms).isZero();
         assertThat(leaders).startsWith(0).containsOnlyOnce(0);
+    }
+
+    @Test
+    void twoHotGroupsOfOneNodeArePartedAndStayApart() {
+        weightOfGroupZero = 5;
+        weightOfGroupThree = 5;
+        run(25);
+        assertThat(leaders.get(0)).isNotEqualTo(leaders.get(3));
+
+        assertThat(run(90)).isLessThan(LIMIT);
+        assertThat(terms).isZero();
+    }
+
+    @Test
+    void aGroupLeavesABusyNodeBeforeItIsSlowAndReturnsOnlyWhenThereIsRoom() {
+        costOfNodeOnesWrites = WRITE_COST.multipliedBy(17).dividedBy(10);
+        assertThat(run(9)).isLessThan(LIMIT);
+        assertThat(led().get(1)).isEqualTo(3);
+
+        assertThat(run(120)).isLessThan(LIMIT);
+        assertThat(terms).isZero();
+
+        costOfNodeOnesWrites = WRITE_COST;
+        run(10);
+        assertThat(led()).containsExactly(4, 4, 4);
     }
 
     @Test
@@ -277,10 +303,25 @@ class SickNodeTest {
         costOfOtherWrites = WRITE_COST.dividedBy(40);
         run(6);
         for (int queue = 0; queue < 30; queue++) {
-            cluster.process(0).loop().schedule(Duration.ofMillis(220L * queue), () -> stealSlices(40));
+            cluster.process(0).loop().schedule(Duration.ofMillis(220L * queue), () -> stealSlices(0, 40));
         }
 
         assertThat(mostLedBy(2, 6)).isEqualTo(6);
+    }
+
+    @Test
+    void aQueueOfTwoSecondsAfterItsGroupsHaveReturnedDoesNotSendThemAwayAgain() {
+        restNodeOne();
+        while (led().get(1) < 4) {
+            run(1);
+        }
+        for (int queue = 0; queue < 10; queue++) {
+            cluster.process(1).loop().schedule(Duration.ofMillis(220L * queue), () -> stealSlices(1, 80));
+        }
+
+        run(10);
+
+        assertThat(terms).isZero();
     }
 
     @Test
@@ -357,23 +398,21 @@ class SickNodeTest {
                 cluster.process(node).spend(Duration.ofMillis(stalls ? 33 : 0));
             }
             if (stolenInSlices && step % 10 == 0) {
-                stealSlices(13);
+                stealSlices(0, 13);
             }
             simulation.runFor(Duration.ofMillis(10));
         }
         return Duration.ofNanos(slowestNanos);
     }
 
-    /** Node 0 gets its turns between the slices, but no sleep. */
-    private void stealSlices(int count) {
+    /** The node gets its turns between the slices, but no sleep. */
+    private void stealSlices(int node, int count) {
         if (count > 0) {
-            cluster.process(0).loop().schedule(Duration.ZERO, () -> {
-                cluster.process(0)
-                        .loop()
-                        .load()
-                        .polled(cluster.process(0).loop().nanoTime());
-                cluster.process(0).spend(Duration.ofMillis(2));
-                stealSlices(count - 1);
+            SimulatedProcess process = cluster.process(node);
+            process.loop().schedule(Duration.ZERO, () -> {
+                process.loop().load().polled(process.loop().nanoTime());
+                process.spend(Duration.ofMillis(2));
+                stealSlices(node, count - 1);
             });
         }
     }
@@ -416,7 +455,7 @@ class SickNodeTest {
             if (deposed) {
                 return;
             }
-            int weight = group == 0 ? weightOfGroupZero : 1;
+            int weight = group == 0 ? weightOfGroupZero : group == 3 ? weightOfGroupThree : 1;
             Duration cost = process.node() == 1 ? costOfNodeOnesWrites : costOfOtherWrites;
             process.spend(cost.multipliedBy(weight).multipliedBy(slowness[process.node()]));
             store.put(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[200 * weight]));
