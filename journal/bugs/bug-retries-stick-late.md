@@ -10,7 +10,7 @@
 
 **Test.** `RetryBudgetTest.anOrderBehindYoungerOnesIsParkedOnTimeAfterAChangeOfLeader`. Both scripts then left no order late on real processes, in one run each.
 
-**Cost.** Up to 2,560 rows are read a second for each such queue in an outage, and more while the sweep finds calls to park. So an order behind 100,000 retries can still be 40 s late.
+**The sweep's speed (K54).** At 2,560 rows a second, an order behind 100,000 retries was 40 s late. Sweeping at full speed would take CPU from accepts, and an index by age costs two more writes for each retry.
+But a node is mostly idle in an outage. So the sweep now reads eight times as many rows while the node has headroom for upkeep. `RetryBudgetTest.anOrderBehindThousandsOfRetriesIsParkedOnTime` failed before.
 
-**Why that stays (K54).** Two remedies were weighed, and neither was built. Sweeping at full speed while any order is due means sweeping all the time under steady orders, which takes CPU from accepts in an outage.
-An index by age costs two more writes for each retry, and a new format.
+**Cost.** Up to 20,000 rows are read a second for each such queue in an outage. By that sum an order behind 100,000 retries is 5 s late, or 40 s on a node that is over 68% busy. Neither was run on real processes.

@@ -10,12 +10,10 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order's fourth attempt comes by 15 s and its fifth as late as 31 s, so the end of a 20 s budget falls between them. */
 class RetryBudgetTest {
@@ -78,7 +76,6 @@ class RetryBudgetTest {
 
     /** The old orders' budgets end a second apart, so one ends just after the sweep has passed it. Their calls fail last, which puts them last in the queue. */
     @Test
-    @ExpectedToFail(value = "The sweep reads 2,560 retries a second", withExceptions = KnownFailure.class)
     void anOrderBehindThousandsOfRetriesIsParkedOnTime() {
         HeldAuthorizations held = new HeldAuthorizations();
         List<String> statuses =
@@ -106,8 +103,7 @@ class RetryBudgetTest {
                             .toList();
                 });
 
-        assertThat(statuses).isSubsetOf("pending", "stuck");
-        KnownFailure.of(() -> assertThat(statuses).containsOnly("stuck"));
+        assertThat(statuses).containsOnly("stuck");
     }
 
     /** Stock's rules can neither take the order's event nor park it, so stock has no call that it could give up. */
