@@ -87,11 +87,12 @@ class Cluster:
                                  "--history-dir", self.folder / "histories", *flags],
                           LARKSPUR_JAVA_OPTS="-Xmx6g")
 
-    def up(self) -> float:
+    def up(self, simulators_ready_at_once: bool = False) -> float:
         """Returns the seconds from the nodes' start until all were ready."""
         for name in "payment", "warehouse":
             self.spawn(name, [self.larkspur, "simulate", name, "--listen", self.hosts[0],
-                              "--port", self.provider_port(name), "--data-dir", self.folder / name])
+                              "--port", self.provider_port(name), "--data-dir", self.folder / name],
+                       LARKSPUR_JAVA_OPTS="-XX:TieredStopAtLevel=1" * simulators_ready_at_once)
         if self.tls:
             self.spawn("certs", [self.larkspur, "certs", "--out", self.folder / "certs", self.hosts[0]]).wait()
         self.spawn("init", [self.larkspur, "init", "--data-dir", self.folder / "node-0"]).wait()
@@ -134,13 +135,18 @@ class Cluster:
         except OSError:
             return None
 
+    def running(self) -> list[int]:
+        return [node for node in self.all if self.nodes[node].poll() is None]
+
+    def ask_any(self, path: str) -> str | None:
+        return next(filter(None, (self.ask(self.url(node) + path) for node in self.running())), None)
+
     def backlog(self) -> int | None:
         """The orders that are not yet final, unless some shard does not answer."""
-        for node in self.all:
-            if self.nodes[node].poll() is None and (text := self.ask(self.url(node) + "/v1/cluster")):
-                backlog = json.loads(text)["backlog"]
-                return None if backlog["unanswered_shards"] else backlog["moving"]
-        return None
+        if not (text := self.ask_any("/v1/cluster")):
+            return None
+        backlog = json.loads(text)["backlog"]
+        return None if backlog["unanswered_shards"] else backlog["moving"]
 
     def busy_seconds(self) -> list[float]:
         """How long each node's core has been busy, and last the mean of the load's cores."""

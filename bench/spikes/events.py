@@ -102,6 +102,9 @@ class Stage:
     def mark(self, _: str) -> None:
         """Nothing happens, but a new line of figures begins."""
 
+    def warm(self, _: str) -> None:
+        """The figures begin here."""
+
     def end(self, _: str) -> None:
         """The load offers no more."""
         self.hog("")

@@ -8,7 +8,7 @@ from events import Event
 
 LIMIT_MS = 50
 
-HEADING = "event taken low unplaced doubt p99 worst max read calm full backlog cpu"
+HEADING = "event taken low unplaced doubt p99 worst max read late calm full backlog cpu"
 LEGEND = """\
   taken     orders accepted a second
   low       the fewest orders settled a second in any 2 s, from the span's fourth second on
@@ -18,7 +18,8 @@ LEGEND = """\
   worst     the worst second's
   max       the slowest accept
   read      the worst second's read p99
-  calm      the seconds until the last one with an accept p99 over 50 ms had ended
+  late      the seconds with an accept p99 over 50 ms
+  calm      the seconds until the last of those had ended
   full      the same for the last one in which an order was not accepted
   backlog   the orders that were not final at the span's end, and the seconds in which a backlog had drained
   cpu       the percent of the time for which each node's core was busy, and last the load's cores"""
@@ -26,18 +27,19 @@ LEGEND = """\
 Row = dict[str, float]
 
 
-def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dict[int, list[float]]) -> list[str]:
+def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dict[int, list[float]] | None = None) -> list[str]:
     with series.open() as file:
         rows = [{column: float(value or 0) for column, value in row.items()} for row in csv.DictReader(file)]
     return [
         " ".join([
-            "+".join(str(event) for event in events if event.second == start),
+            "+".join(str(event) for event in events if event.second == start and event.what != "warm") or "warm",
             describe([row for row in rows if start < row["second"] <= end]),
             describe_backlog({second - start: backlog for second, backlog in backlogs.items() if start <= second <= end},
                              rows[start]["offered"]),
-            "/".join(f"{100 * (after - before) / (end - start):.0f}" for before, after in zip(busy[start], busy[end], strict=True)),
+            "/".join(f"{100 * (after - before) / (end - start):.0f}" for before, after in zip(busy[start], busy[end], strict=True)) if busy else "?",
         ])
         for start, end in itertools.pairwise(sorted({event.second for event in events}))
+        if all(event.second <= start for event in events if event.what == "warm")
     ]
 
 
@@ -57,6 +59,7 @@ def describe(rows: list[Row]) -> str:
         max(column("accept_p99_ms")),
         max(column("accept_max_ms")),
         max(column("read_p99_ms")),
+        sum(p99 > LIMIT_MS for p99 in column("accept_p99_ms")),
         until_last([p99 > LIMIT_MS for p99 in column("accept_p99_ms")]),
         until_last([row["accepted"] < row["offered"] for row in rows]),
     )

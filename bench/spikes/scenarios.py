@@ -2,43 +2,52 @@
 from dataclasses import dataclass
 
 
+# A cold load and cold simulators need twice the CPU, and would be measured in the nodes' place.
+RAMP = "0:rate=1000 5:rate=2500 10:rate=4500 15:rate=6250 25:warm "
+
+
 @dataclass(frozen=True)
 class Scenario:
     about: str
     events: str
-    load_cores: int = 3
+    load_cores: int = 4
+    nodes: int = 3
     hot_share: float = 0
     reads_per_order: int = 0
     nginx: bool = False
+    # They then use only the JVM's first compiler. That takes more CPU than warm code, but needs no ramp.
+    simulators_ready_at_once: bool = False
 
 
 SCENARIOS = {
     "outage": Scenario(
         "Payment is down for 90 s.",
-        "0:rate=6250 12:payment=down 102:payment=up 197:end"),
+        RAMP + "25:payment=down 115:payment=up 205:end"),
     "sick": Scenario(
         "One node is frozen, slow, killed and rebuilt, and then another is killed while it warms up.",
-        "0:rate=6250 14:freeze=0 18:thaw=0 26:disk=80 34:disk=0 40:kill=1 43:wipe=1 43:start=1 "
-        "88:kill=2 88:start=2 94:kill=0 112:end"),
+        RAMP + "25:freeze=0 29:thaw=0 37:disk=80 45:disk=0 51:kill=1 54:wipe=1 54:start=1 "
+        "104:kill=2 104:start=2 110:kill=0 125:end"),
     "overload": Scenario(
         "Each node shares its core with a busy process, and is offered far more than it can take.",
-        "0:rate=6250 15:hog=0,1,2 20:rate=18000 40:rate=40000 60:rate=5000 72:end",
+        RAMP + "25:hog=0,1,2 25:rate=14000 45:rate=32000 60:rate=4000 70:end",
         load_cores=6),
     "cold": Scenario(
         "New nodes go from idle to the peak in one second, and then all are killed.",
-        "0:rate=10 3:rate=6250 23:mark 25:kill=0,1,2 25:start=0,1,2 70:end"),
+        "0:rate=10 3:warm 3:rate=6250 23:kill=0,1,2 23:start=0,1,2 63:end",
+        load_cores=6,
+        simulators_ready_at_once=True),
     "hot": Scenario(
         "58% of the orders go to one shard, on nodes that lose a third of their cores at random.",
-        "0:rate=3000 10:steal=33 10:rate=9000 40:end",
+        RAMP + "25:steal=33 40:mark 55:end",
         hot_share=0.5),
     "polls": Scenario(
-        "Each order is read 30 times.",
-        "0:rate=1000 5:rate=4000 35:end",
-        load_cores=4,
+        "Each order is read 30 times, on one node that shares its core with a busy process.",
+        "0:rate=500 6:rate=1000 12:warm 12:hog=0 12:rate=2083 27:mark 37:end",
+        nodes=1,
         reads_per_order=30),
     "nginx": Scenario(
         "The load goes through nginx, with TLS and no routing map, and all nodes stall for a second.",
-        "0:rate=1000 8:rate=3000 22:freeze=0,1,2 23:thaw=0,1,2 38:end",
-        load_cores=4,
+        "0:rate=300 5:rate=1000 10:rate=3000 20:warm 30:freeze=0,1,2 31:thaw=0,1,2 45:end",
+        load_cores=5,
         nginx=True),
 }
