@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
+      <artifactId>certs</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
       <artifactId>transport</artifactId>
       <version>${project.version}</version>
     </dependency>

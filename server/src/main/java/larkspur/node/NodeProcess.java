@@ -157,6 +157,7 @@ final class NodeProcess {
                 AotCache.makeWhenIdle(() -> loop.call(() -> loop.load().busyShare()));
             }
             StolenTime.reportTo(loop);
+            warmUp.useSpareTime(running.disk, () -> loop.call(running.opening::isInDemand));
             if (admission.isPresent()) {
                 admission
                         .get()

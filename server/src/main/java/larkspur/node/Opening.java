@@ -48,7 +48,8 @@ final class Opening {
     private final LongSupplier requests;
     private final Runnable listen;
     private boolean open;
-    private long openedNanos;
+    private long countedNanos;
+    private long counted;
 
     /** @param requests counts those of all callers */
     Opening(Loop loop, Supplier<Replicas> replicas, LongSupplier requests, Runnable listen) {
@@ -113,7 +114,7 @@ final class Opening {
                             ? "Opening the HTTP port, though some replicas still wait for their peers"
                             : "Opening the HTTP port");
             open = true;
-            openedNanos = loop.nanoTime();
+            countedNanos = loop.nanoTime();
             listen.run();
         }
     }
@@ -124,7 +125,13 @@ final class Opening {
 
     /** Whether callers need the CPU that a rehearsal would take. A node that leads nothing only passes their requests on. */
     boolean isInDemand() {
-        long seconds = 1 + Duration.ofNanos(loop.nanoTime() - openedNanos).toSeconds();
-        return open && requests.getAsLong() > MOST_REQUESTS_A_SECOND * seconds && replicas.get() == Replicas.LEADING;
+        long seconds = 1 + Duration.ofNanos(loop.nanoTime() - countedNanos).toSeconds();
+        boolean many = requests.getAsLong() - counted > MOST_REQUESTS_A_SECOND * seconds;
+        if (!many && seconds > 1) {
+            // A quiet minute must not hide the start of a sale.
+            countedNanos = loop.nanoTime();
+            counted = requests.getAsLong();
+        }
+        return open && many && replicas.get() == Replicas.LEADING;
     }
 }

@@ -2,8 +2,6 @@ package larkspur.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,7 +38,6 @@ import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
-import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
@@ -69,7 +66,8 @@ final class Rehearsal {
     /** Checkpoints come so often that their files are merged too. */
     private static final Limits LIMITS = new Limits(4 << 20, 4, 32 << 20, Duration.ofSeconds(1), 1 << 16, 1 << 20);
 
-    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    /** One shopper in so many comes through a load balancer, if the rehearsal has TLS. */
+    private static final int ONE_BALANCED_IN = 4;
 
     /** Long enough for the gates to count the providers as down. */
     private static final Duration OUTAGE = Duration.ofSeconds(5);
@@ -78,6 +76,8 @@ final class Rehearsal {
     enum Kind {
         /** The compiler has its profiles from the {@link AotCache}, and needs only to see which code is hot. */
         BRIEF(2000),
+        /** After a brief one, on a node that is ready and that nobody needs yet. It compiles what a sale would have to. */
+        SPARE(20_000),
         FULL(30_000),
         /** For that cache. It also has an outage and an overload, so that neither sends a real node back to the interpreter. */
         TRAINING(40_000);
@@ -98,28 +98,38 @@ final class Rehearsal {
 
     private final List<Node> running = new ArrayList<>();
     private final Kind kind;
+    private final boolean secure;
+    private final Path folder;
+    private final RehearsalDoors doors;
     private boolean providersAreDown;
 
-    private Rehearsal(Kind kind) {
+    private Rehearsal(Kind kind, boolean secure, Path folder) {
         this.kind = kind;
+        this.secure = secure;
+        this.folder = folder;
+        this.doors = new RehearsalDoors(loop, folder);
     }
 
-    /** Returns how many orders were confirmed, once that is enough, the time is up or the disk has no more room. */
-    static int run(Disk disk, Path dataDir, Duration longest, Kind kind, BooleanSupplier hasRoom)
+    /**
+     * Returns how many orders were confirmed, once that is enough, the time is up or the disk has no more room.
+     *
+     * @param secure whether the real node has TLS
+     */
+    static int run(Disk disk, Path dataDir, Duration longest, Kind kind, boolean secure, BooleanSupplier hasRoom)
             throws InterruptedException {
         long endNanos = System.nanoTime() + longest.toNanos();
         LOG.info("Warming up, for {} s at most", longest.toSeconds());
         disk.delete(FOLDER);
-        int confirmed = new Rehearsal(kind)
-                .play(dataDir.resolve(FOLDER), () -> System.nanoTime() - endNanos < 0 && hasRoom.getAsBoolean());
+        int confirmed = new Rehearsal(kind, secure, dataDir.resolve(FOLDER))
+                .play(() -> System.nanoTime() - endNanos < 0 && hasRoom.getAsBoolean());
         disk.delete(FOLDER);
         LOG.info("Warmed up on {} made-up orders", confirmed);
         return confirmed;
     }
 
-    private int play(Path folder, BooleanSupplier goOn) throws InterruptedException {
+    private int play(BooleanSupplier goOn) throws InterruptedException {
         try (loop) {
-            loop.call(() -> start(folder));
+            loop.call(this::start);
             while (goOn.getAsBoolean() && loop.call(extras::confirmed) < kind.orders) {
                 Thread.sleep(LOOK);
             }
@@ -130,13 +140,15 @@ final class Rehearsal {
         }
     }
 
-    private List<HttpClient> start(Path folder) {
+    private List<HttpHandler> start() {
         // The log shows only errors from this thread.
         MDC.put("phase", "rehearsal");
         if (kind == Kind.BRIEF) {
             ThreadPriorities.putOwnThreadLast();
+        } else if (kind == Kind.SPARE) {
+            ThreadPriorities.putOwnThreadInBackground();
         }
-        URI providers = serve(new Batches(this::provide));
+        URI providers = doors.servePlain(new Batches(this::provide));
         List<URI> labels = IntStream.range(0, NODES)
                 .mapToObj(node -> URI.create("http://rehearsal-" + node + ".invalid:1"))
                 .toList();
@@ -161,7 +173,7 @@ final class Rehearsal {
                 ArchiveSettings.NONE,
                 FeedSettings.NONE,
                 PrivacySettings.DEFAULT);
-        List<HttpClient> nodes = IntStream.range(0, NODES)
+        List<HttpHandler> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
                         id,
                         NodeSettings.founder(cluster, id),
@@ -170,10 +182,15 @@ final class Rehearsal {
                         secret,
                         Optional.empty(),
                         cluster))
-                .map(settings -> client(serve(startNode(settings))))
+                .map(this::startNode)
                 .toList();
+        List<HttpClient> direct = nodes.stream().map(secure ? doors::secure : doors::plain).toList();
+        List<HttpClient> balanced = secure || kind == Kind.TRAINING
+                ? nodes.stream().map(doors::asALoadBalancer).toList()
+                : direct;
         for (int shopper = 0; shopper < SHOPPERS; shopper++) {
-            loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(nodes));
+            List<HttpClient> way = shopper % ONE_BALANCED_IN == 0 ? balanced : direct;
+            loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(way));
         }
         loop.schedule(TERM, () -> passLeadTo(1));
         if (kind == Kind.TRAINING) {
@@ -210,7 +227,7 @@ final class Rehearsal {
     }
 
     private HttpHandler startNode(NodeSettings settings) {
-        PeerNetwork network = new PeerNetwork(loop, settings.id(), ANY_PORT, List.of(), FOLDER, secret, null);
+        PeerNetwork network = new PeerNetwork(loop, settings.id(), RehearsalDoors.ANY_PORT, List.of(), FOLDER, secret, secure ? doors.identity() : null);
         network.locateOthers(node -> networks.get(node).address());
         networks.add(network);
         DiskStores stores =
@@ -232,15 +249,5 @@ final class Rehearsal {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node, registry).start(settings.dataDir());
         return new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
-    }
-
-    private URI serve(HttpHandler handler) {
-        InetSocketAddress address = HttpServer.start(loop, ANY_PORT, HttpApi.MAX_BODY_BYTES, handler)
-                .address();
-        return URI.create("http://localhost:" + address.getPort());
-    }
-
-    private HttpClient client(URI url) {
-        return new Http2Client(loop, url);
     }
 }

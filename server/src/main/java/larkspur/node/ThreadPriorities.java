@@ -72,8 +72,17 @@ final class ThreadPriorities {
 
     /** Has the calling thread, and those that it starts, give way to the node's loop and the compilers. */
     static void putOwnThreadLast() {
+        setOwn(REHEARSAL_NICE);
+    }
+
+    /** The same, beside a loop that serves callers and an optimizing compiler that gives way to it. */
+    static void putOwnThreadInBackground() {
+        setOwn(NICE);
+    }
+
+    private static void setOwn(int nice) {
         if (THREADS.toFile().exists()) {
-            set(OWN_THREAD, REHEARSAL_NICE);
+            set(OWN_THREAD, nice);
         }
     }
 

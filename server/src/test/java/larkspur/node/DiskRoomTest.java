@@ -104,7 +104,7 @@ class DiskRoomTest {
         }
         fill(root.resolve("log-spares"), 50);
         DiskRoom room = new DiskRoom(root, LIMIT);
-        WarmUp.begin(root, room, Duration.ZERO, true, false);
+        WarmUp.begin(root, room, Duration.ZERO, true, false, WarmUp.Start.JOINING);
         assertThat(room.isFilling()).isFalse();
     }
 }

@@ -6,22 +6,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import larkspur.storage.FileDisk;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated // A warm-up ends by the clock, however little CPU it got.
 class RehearsalTest {
     @TempDir
     Path dataDir;
 
-    @Test
-    void theRehearsalTakesOrdersAllTheWayAndLeavesNothingBehind() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRehearsalTakesOrdersAllTheWayAndLeavesNothingBehind(boolean secure) throws Exception {
         Files.createDirectories(dataDir.resolve("rehearsal/node-0/left-by-a-crash"));
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 
         try (FileDisk disk = new FileDisk(dataDir)) {
-            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), Rehearsal.Kind.FULL, () -> true))
+            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), Rehearsal.Kind.FULL, secure, () -> true))
                     .isPositive();
         }
 

@@ -59,6 +59,11 @@ public final class Simulation {
         return loop;
     }
 
+    /** Keeps that loop from sleeping, or lets it sleep again. */
+    public void setSaturated(boolean saturated) {
+        loop.setSaturated(saturated);
+    }
+
     /** Makes every node's ticks this far apart, as load does on a real one. At first they are not apart at all. */
     public void setTickPeriod(Duration period) {
         tickPeriod = period;

@@ -22,12 +22,21 @@ public final class Identity {
      * @throws IllegalArgumentException that names the cause
      */
     public Identity(Path dir) {
+        this(dir, "h2", "http/1.1");
+    }
+
+    /** One whose callers must speak HTTP/1.1. */
+    public static Identity withoutHttp2(Path dir) {
+        return new Identity(dir, "http/1.1");
+    }
+
+    private Identity(Path dir, String... protocols) {
         this.dir = dir;
         byte[] cert = Tls.read(dir.resolve("cert.pem"));
         byte[] key = Tls.read(dir.resolve("key.pem"));
         byte[] ca = Tls.read(dir.resolve("ca.pem"));
         trust = Trust.of(dir.resolve("ca.pem"));
-        forCallers = Tls.build(Tls.offering(server(cert, key), "h2", "http/1.1"));
+        forCallers = Tls.build(Tls.offering(server(cert, key), protocols));
         acceptingPeers = Tls.build(
                 server(cert, key).trustManager(new ByteArrayInputStream(ca)).clientAuth(ClientAuth.REQUIRE));
         diallingPeers = Tls.build(Tls.client()
