@@ -184,7 +184,8 @@ final class Rehearsal {
                         cluster))
                 .map(this::startNode)
                 .toList();
-        List<HttpClient> direct = nodes.stream().map(secure ? doors::secure : doors::plain).toList();
+        List<HttpClient> direct =
+                nodes.stream().map(secure ? doors::secure : doors::plain).toList();
         List<HttpClient> balanced = secure || kind == Kind.TRAINING
                 ? nodes.stream().map(doors::asALoadBalancer).toList()
                 : direct;
@@ -227,7 +228,14 @@ final class Rehearsal {
     }
 
     private HttpHandler startNode(NodeSettings settings) {
-        PeerNetwork network = new PeerNetwork(loop, settings.id(), RehearsalDoors.ANY_PORT, List.of(), FOLDER, secret, secure ? doors.identity() : null);
+        PeerNetwork network = new PeerNetwork(
+                loop,
+                settings.id(),
+                RehearsalDoors.ANY_PORT,
+                List.of(),
+                FOLDER,
+                secret,
+                secure ? doors.identity() : null);
         network.locateOthers(node -> networks.get(node).address());
         networks.add(network);
         DiskStores stores =

@@ -92,7 +92,10 @@ final class RehearsalDoors {
             try {
                 Instant now = Instant.now();
                 certificates = new Authority(folder.resolve("certs"))
-                        .issue(List.of(HOST, ANY_PORT.getAddress().getHostAddress()), now, now.plus(Duration.ofDays(1)));
+                        .issue(
+                                List.of(HOST, ANY_PORT.getAddress().getHostAddress()),
+                                now,
+                                now.plus(Duration.ofDays(1)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -112,7 +112,8 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left, Duration spare, boolea
         rehearse(disk, left, AotCache.isInUse() ? Rehearsal.Kind.BRIEF : Rehearsal.Kind.FULL, wanted);
     }
 
-    private void rehearse(Disk disk, Duration longest, Rehearsal.Kind kind, BooleanSupplier wanted) throws InterruptedException {
+    private void rehearse(Disk disk, Duration longest, Rehearsal.Kind kind, BooleanSupplier wanted)
+            throws InterruptedException {
         BooleanSupplier mayGoOn = () -> hasRoom() && wanted.getAsBoolean();
         if (longest.isPositive() && mayGoOn.getAsBoolean()) {
             Rehearsal.run(disk, dataDir, longest, kind, secure, mayGoOn);

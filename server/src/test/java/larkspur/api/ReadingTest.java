@@ -171,6 +171,22 @@ class ReadingTest {
         assertInvalid(rig.get(ORDERS + "?cursor=x"), "cursor", "next_cursor");
     }
 
+    @ParameterizedTest
+    @CsvSource({"/o1, false,", "/o1, true, 2", "?limit=5, false,", "?limit=5, true, 2"})
+    void aReadIsAnsweredAndOnlyABusyNodeAsksForAPause(String target, boolean busy, String pause) {
+        rig.cluster.reply((_, request) -> request.hasList()
+                ? Reply.newBuilder().setOrders(OrderPage.newBuilder().addOrders(order))
+                : Reply.newBuilder().setOrder(order));
+        var _ = rig.simulation.loop().load();
+        rig.simulation.setSaturated(busy);
+        rig.simulation.runFor(Duration.ofSeconds(3));
+
+        HttpResponse response = rig.get(ORDERS + target);
+
+        assertThat(response.status()).isEqualTo(200);
+        assertThat(response.headers().get("retry-after")).isEqualTo(pause);
+    }
+
     @Test
     void neverSaysNotFoundWhenItIsNotSure() {
         rig.cluster.down.addAll(ClusterEndpoints.upTo(3));

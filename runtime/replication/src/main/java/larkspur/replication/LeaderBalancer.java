@@ -116,7 +116,9 @@ final class LeaderBalancer {
             return false;
         }
         boolean needed = (leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own))
-                || (loads.lastingBusyShareOf(leader.node()) > LoadEvener.BUSY && busyAfter <= AT_EASE && !losesMoreCpu(own, leaders));
+                || (loads.lastingBusyShareOf(leader.node()) > LoadEvener.BUSY
+                        && busyAfter <= AT_EASE
+                        && !losesMoreCpu(own, leaders));
         boolean piled = leaders.getBusyShare() > AT_EASE
                 && NodeLoads.delayMillis(own) <= NodeLoads.SLOW_MILLIS
                 && counts.sharedWith(leader.node()).isPiledOn(leader.node(), self);

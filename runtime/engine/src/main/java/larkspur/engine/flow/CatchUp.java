@@ -164,7 +164,9 @@ public final class CatchUp {
     /** From 0 for a backlog that shrinks fast enough, to 1 for one that shrinks more slowly than it grew, while all new calls pass it. */
     private double behind(double newPerSecond) {
         return afterOutage && newPerSecond > 0
-                ? Math.clamp((ENOUGH - extraPerSecond / newPerSecond) / (ENOUGH - 1), 0, 1) * overtakesPerSecond / newPerSecond
+                ? Math.clamp((ENOUGH - extraPerSecond / newPerSecond) / (ENOUGH - 1), 0, 1)
+                        * overtakesPerSecond
+                        / newPerSecond
                 : 0;
     }
 }
