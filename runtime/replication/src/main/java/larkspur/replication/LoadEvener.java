@@ -29,11 +29,11 @@ record LoadEvener(int self, NodeLoads loads) {
 
     Optional<Move> choose(Collection<Replica> replicas) {
         double busy = Math.min(loads.lastingBusyShare(), loads.own().getBusyShare());
-        LeaderCounts counts = LeaderCounts.of(replicas);
         // A node that led nothing would stand idle beside peers that can barely carry its share.
-        if (busy <= BUSY || counts.ledBy(self) < 2) {
+        if (busy <= BUSY || replicas.isEmpty() || LeaderCounts.of(replicas).ledBy(self) < 2) {
             return Optional.empty();
         }
+        LeaderCounts counts = LeaderCounts.of(replicas);
         Predicate<Replica> hot = hotAmong(replicas);
         boolean leadsTwoHot = countLedBy(self, hot, replicas) > 1;
         List<Move> moves = new ArrayList<>();

@@ -1,0 +1,34 @@
+# Leads follow the load, and a hot shard splits
+
+## The problem
+
+A node [gave its shards away](leaving-a-sick-node.md) only once it held requests up for 30 ms, and by then the latency limit was lost. Two sales on twelve one-core machines showed how late that is.
+The table sorts their spans of 5 s by how busy the node's loop had been just before.
+
+| The loop's busy share | Spans | Those in which over 1% of the answers took 50 ms |
+|---|---|---|
+| 45% to 50% | 47 | 19% |
+| 55% to 60% | 63 | 46% |
+| 65% to 70% | 66 | 80% |
+| 75% and more | 128 | 94% |
+
+The same sales showed a second fault. A healthy node took both its shards back within a second, had a queue while its code was compiled again, and gave both away 2 s later. That happened twice, each failure made its rest four times as long,
+and it led nothing for five minutes beside two peers that could barely carry three shards each.
+
+## The rules
+
+| Rule | Why |
+|---|---|
+| A node that has been over 70% busy for 5 s hands one shard on (`LoadEvener`) | [A hand-over pays for itself](cost-of-a-hand-over.md) in about that time, and many spells of stolen CPU are shorter |
+| It picks the shard and the follower that leave the busier of the two nodes least busy. The heir must end ten points under the giver, and under 75% | Each move then lowers a maximum, so no series of moves can go round. It works for any number of peers |
+| It keeps its last shard, and gives none to a node that does not lead all its own | That node's take-back knows how its earlier tries went |
+| Two hot shards of one node are parted, whatever room the heir seems to have | A node that sheds orders makes its shards look light, so this goes by a count. The heir then passes its light shards on |
+| After a take-back, a queue counts for nothing for 4 s | Only inherited shards had been given time to settle |
+| A node whose delay is a queue gives half of its shards at a time, and its last only 5 s later | A queue shrinks with each shard that leaves |
+| A resting node tries after a quarter of its rest, if its heir has been over 70% busy for 5 s | Only a grave delay had shortened the rest |
+| The least busy heir comes first, and a resting one is filled only to 70% | With four peers the order of the map is no longer good enough |
+
+## What failed
+
+The first version let a node that had taken one shard back hand it on again, which `SickNodeTest` counts as flapping. It also relieved a slow node, which then looked fit, inherited two shards at the price that a fast node pays for them, and fell 5 s behind.
+So a busy heir's own price now counts.
