@@ -29,12 +29,11 @@ public final class Backlogs {
     /** Loans even out only roughly, so a shard stops asking when it lacks no more than this part of its share. */
     private static final int FORGONE_PART = 64;
 
-    /** Timeouts fill a shard only up to this many orders on their way, which is about what a sale has. */
+    /** Timeouts set only so many of a shard's orders going at once, so that they form no queue at a slow provider. */
     private static final int TIMEOUT_WINDOW = 1024;
-    /** The bounds of one round of timeouts. A shard has ten rounds a second. */
-    private static final int FEWEST_TIMEOUTS = 5;
 
-    private static final int MOST_TIMEOUTS = 100;
+    /** In a round while the window is full, which passes alone can do. A shard then has ten rounds a second. */
+    private static final int FEWEST_TIMEOUTS = 5;
 
     public enum Tally {
         PENDING,
@@ -137,8 +136,10 @@ public final class Backlogs {
         long busy = moving(totals) + totals.getFinishing();
         long room =
                 Math.ceilDiv(Math.min(share(tx), allowance(tx)), 2) - Math.max(moving(totals), totals.getFinishing());
-        // A shard that has lent all of its allowance still takes them one at a time.
-        return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - busy, FEWEST_TIMEOUTS, MOST_TIMEOUTS));
+        // A sale has fewer orders finishing than pending, so the rest have come out of waits.
+ long woken = totals.getResumed() + totals.getReplaying() + Math.max(0, totals.getFinishing() - totals.getPending());
+ // A shard that has lent all of its allowance still takes them one at a time.
+        return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - woken, FEWEST_TIMEOUTS, TIMEOUT_WINDOW));
     }
 
     public void setWaitingLimit(long clusterLimit) {

@@ -41,7 +41,7 @@ final class Bookings {
                 && !order.knowsProviderTime()
                 && news.deferredMillis(order.tx().elapsedMillis()) < PATIENCE.toMillis()) {
             awaitTime(order, news);
-        } else if (Replays.mayRenew(order) && Holds.needsRenewal(expiresAt, order.providerMillis())) {
+        } else if (Replays.mayRenew(order) && isTooOld(order, expiresAt)) {
             OrderSaga.advance(order, REACHED);
             Replays.renew(order, List.of(), List.of(news.setAside()));
         } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
@@ -49,6 +49,13 @@ final class Bookings {
         } else {
             park(order, news, expiresAt);
         }
+    }
+
+    /** A replay replaces a hold in its last hour. After a wait nobody has asked for a second hold, so the first is used for as long as it can be. */
+    private static boolean isTooOld(StoredOrder order, long expiresAt) {
+        return order.state().replays.mayRenew()
+                ? Holds.needsRenewal(expiresAt, order.providerMillis())
+                : Holds.hasExpired(Holds.latestDeadline(expiresAt), order.providerMillis());
     }
 
     private static void awaitTime(StoredOrder order, Message news) {

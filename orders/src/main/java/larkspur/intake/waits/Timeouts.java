@@ -37,16 +37,14 @@ public final class Timeouts {
 
     private Timeouts() {}
 
-    /** Handles some that are due. The rest wait for the next call, so that a million at once leave the node's time to new orders. */
-    public static void fire(Transactions store, Backlogs backlogs) {
+    /** Handles some that are due, so that a million at once leave the node's time to new orders. Returns whether to call it again sooner. */
+ public static boolean fire(Transactions store, Backlogs backlogs) {
         int[] room = {0};
         store.attempt(tx -> {
             room[0] = backlogs.roomForTimeouts(tx);
             return true;
         });
-        if (room[0] > 0) {
-            TIMER.fire(store, Transaction::elapsedMillis, room[0], (tx, key, _) -> onTimeout(tx, new OrderRef(key)));
-        }
+        return room[0] > 0 && store.inSpareTime(most -> TIMER.fire(store, Transaction::elapsedMillis, Math.min(most, room[0]), (tx, key, _) -> onTimeout(tx, new OrderRef(key))) && most <= room[0]);
     }
 
     private static void onTimeout(Transaction tx, OrderRef ref) {
@@ -58,18 +56,20 @@ public final class Timeouts {
             PaymentWaits.onTime(order);
             endDueWaits(order);
             long renewalDue = order.state().waits.getRenewalDueMillis();
-            if (keepsItsHold(order.state()) && renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
-                Waits.changeList(order, list -> list.clearRenewalDueMillis().setRenewalAwaitsNote(true));
-                Notes.ask(
-                        order,
-                        Decision.RENEWAL,
-                        Notes.about(order)
-                                .setNumber(order.state().replays.count())
-                                .setMayBeBooked(true)
-                                .addSteps(Step.PAYMENT));
-            }
+            if (renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
+ Waits.changeList(order, WaitList.Builder::clearRenewalDueMillis);
+ beginRenewal(order);
+ }
             set(order);
         });
+    }
+
+    /** The moment may have been worked out by a wrong clock. It is then worked out again. */
+    private static void beginRenewal(StoredOrder order) {
+        if (outlastsItsHold(order) && order.knowsProviderTime() && Holds.needsRenewal(order.state().holdExpiresAt, order.providerMillis())) {
+            Waits.changeList(order, list -> list.setRenewalAwaitsNote(true));
+            Notes.ask(order, Decision.RENEWAL, Notes.about(order).setNumber(order.state().replays.count()).setMayBeBooked(true).addSteps(Step.PAYMENT));
+        }
     }
 
     /** If one of them cancels the order, none is passed. */
@@ -96,8 +96,7 @@ public final class Timeouts {
     public static void renewalNoted(StoredOrder order) {
         if (order.state().waits.getRenewalAwaitsNote()) {
             Waits.changeList(order, WaitList.Builder::clearRenewalAwaitsNote);
-            if (keepsItsHold(order.state())) {
-                Replays.renew(order, List.of(), List.of());
+            if (outlastsItsHold(order)) { Replays.renew(order, List.of(), List.of());
             }
         }
     }
@@ -106,7 +105,7 @@ public final class Timeouts {
     static void set(StoredOrder order) {
         OrderState state = order.state();
         WaitList list = state.waits;
-        long renewal = !keepsItsHold(state) || list.getRenewalAwaitsNote()
+        long renewal = !outlastsItsHold(order) || list.getRenewalAwaitsNote()
                 ? 0
                 : list.getRenewalDueMillis() != 0 ? list.getRenewalDueMillis() : renewalDueMillis(order);
         LongStream timeouts = list.getWaitsList().stream()
@@ -130,13 +129,15 @@ public final class Timeouts {
         return wait.getState() == Wait.State.OPEN && !wait.getAwaitsNote();
     }
 
-    /** Whether the order waits on a hold that will expire. A stuck one gets no new hold until it is replayed. */
-    private static boolean keepsItsHold(OrderState order) {
-        return order.isUnderWay()
-                && order.isUndecided()
-                && order.isHeldBack()
-                && !order.isRenewing()
-                && order.holdExpiresAt != 0;
+    /** Whether a wait may go on after the order's hold has ended. A stuck order gets no new hold until it is replayed. */
+    private static boolean outlastsItsHold(StoredOrder order) {
+        OrderState state = order.state();
+        if (!state.isUnderWay() || !state.isUndecided() || !state.isHeldBack() || state.isRenewing() || state.holdExpiresAt == 0) {
+            return false;
+        }
+        long endMillis = order.tx().elapsedMillis() + Holds.latestDeadline(state.holdExpiresAt) - order.providerMillis();
+        return state.waits.getWaitsList().stream()
+                .anyMatch(wait -> isRunning(wait) && (wait.getDueMillis() > endMillis || !order.knowsProviderTime()));
     }
 
     private static long renewalDueMillis(StoredOrder order) {

@@ -20,6 +20,9 @@ public record Timer<M>(Table<M> table) {
     /** A timeout whose handler throws is put off by this much, so that it holds up no other. */
     private static final long PAUSE_AFTER_A_FAILURE_MILLIS = 10_000;
 
+    /** Another shard's rows cost only a delete. After five splits nearly all of a shard's old rows are such. */
+    private static final int DROPPED_AT_A_TIME = 500;
+
     public interface Handler<M> {
         /** The timeout's row has been deleted in the same transaction. */
         void onTimeout(Transaction tx, ByteString subject, M row);
@@ -65,18 +68,18 @@ public record Timer<M>(Table<M> table) {
      */
     public boolean fire(Transactions store, ToLongFunction<Transaction> clock, int most, Handler<M> handler) {
         List<Timeout<M>> due = new ArrayList<>();
+        List<Timeout<M>> foreign = new ArrayList<>();
         store.attempt(tx -> {
             long now = clock.applyAsLong(tx);
-            scan(tx, timeout -> timeout.dueMillis <= now && due.add(timeout) && due.size() < most);
+            scan(tx, timeout -> timeout.dueMillis <= now && (owns(tx.range(), timeout.subject) ? due : foreign).add(timeout) && due.size() < most && foreign.size() < DROPPED_AT_A_TIME);
+            foreign.forEach(timeout -> cancel(tx, timeout.dueMillis, timeout.subject));
             return true;
         });
         for (Timeout<M> timeout : due) {
             ByteString subject = timeout.subject;
             boolean threw = store.attempt(tx -> {
                         cancel(tx, timeout.dueMillis, subject);
-                        if (owns(tx.range(), subject)) {
-                            handler.onTimeout(tx, subject, timeout.row);
-                        }
+                        handler.onTimeout(tx, subject, timeout.row);
                         return true;
                     })
                     .isEmpty();
@@ -92,7 +95,7 @@ public record Timer<M>(Table<M> table) {
                 });
             }
         }
-        return due.size() == most;
+        return due.size() == most || foreign.size() == DROPPED_AT_A_TIME;
     }
 
     /** For a timer whose few and short timeouts are all that keeps their subjects open, so that a split must read them. */

@@ -1,5 +1,6 @@
 package larkspur.spi;
 
+import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -9,7 +10,17 @@ public interface Transactions {
     /** Returns the piece's result, or nothing if it threw, in which case it had no effect. */
     Optional<Boolean> attempt(Predicate<Transaction> piece);
 
-    /** The same for a piece that is tried again and again. If it would wait for the disk, it is dropped, and its rows are fetched meanwhile. */
+    /**
+     * Runs work that takes up orders which could as well go on waiting, as far as the node has time to spare.
+     *
+     * @param work is told how many it may take up now, and returns whether that number held it back
+     * @return what the work returned
+     */
+    default boolean inSpareTime(IntPredicate work) {
+        return work.test(Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #attempt}, for a piece that is tried again and again. If it would wait for the disk, it is dropped, and its rows are fetched meanwhile. */
     default void attemptIfCached(Consumer<Transaction> piece) {
         var _ = attempt(tx -> {
             piece.accept(tx);

@@ -1,5 +1,8 @@
 package larkspur.engine;
 
+import larkspur.platform.LoadMonitor;
+import larkspur.platform.Loop;
+import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -7,15 +10,24 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
-/** Runs the pieces of a service's own upkeep in its store. */
-record Pieces(ServiceStore store) implements Transactions {
+/**
+ * Runs the pieces of a service's own upkeep in its store.
+ *
+ * @param periodNanos since the last upkeep
+ */
+record Pieces(ServiceStore store, long periodNanos) implements Transactions {
     @Override
     public Optional<Boolean> attempt(Predicate<Transaction> piece) {
         return store.attemptPiece(piece);
     }
 
     @Override
-    public void attemptIfCached(Consumer<Transaction> piece) {
+    public boolean inSpareTime(IntPredicate work) {
+        Loop loop = store.world().loop();
+        return store.share().pace.round(loop.recentNanos(), periodNanos, loop.load().headroom(LoadMonitor.Priority.BACKLOG), work);
+    }
+
+    @Override public void attemptIfCached(Consumer<Transaction> piece) {
         var _ = store.attemptWithoutWaiting(piece::accept, () -> {});
     }
 }

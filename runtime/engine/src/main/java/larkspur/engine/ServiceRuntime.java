@@ -73,6 +73,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private @Nullable ShardRecovery recovery;
     private boolean written = true;
     private long writtenMillis;
+ private long periodNanos = UPKEEP_PERIOD.toNanos();
 
     /** The next upkeep, while the store is dormant. */
     private Loop.@Nullable Timer dormancy;
@@ -205,9 +206,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
 
     /** Returns whether it has more to do at once. */
     private boolean work() {
-        outbox.upkeep();
-        if (store.backpressure().isFlowing()) {
-            store.service().prune(new Pieces(store));
+        Pieces pieces = new Pieces(store, periodNanos);
+ outbox.upkeep(); if (store.backpressure().isFlowing()) {
+            store.service().prune(pieces);
         }
         if (!store.backpressure().hasRoom()) {
             return false;
@@ -215,7 +216,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (Feature.SEALED_FILES.isOnAt(store.world().clusterVersion().getAsInt())) {
             store.cutIfDue();
         }
-        boolean busy = store.service().upkeep(store::attemptPiece);
+        boolean busy = store.service().upkeep(pieces);
         busy |= inbox.retryFailed();
 
         busy |= dispatcher != null && dispatcher.upkeep();
@@ -248,7 +249,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         long wait = busy
                 ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores()
                 : period - Math.floorMod(loop.nanoTime(), period);
-        Loop.Timer next = loop.schedule(Duration.ofNanos(wait), this::upkeep);
+        periodNanos = busy ? wait : UPKEEP_PERIOD.toNanos();
+ Loop.Timer next = loop.schedule(Duration.ofNanos(wait), this::upkeep);
         dormancy = dormant && !busy ? next : null;
     }
 

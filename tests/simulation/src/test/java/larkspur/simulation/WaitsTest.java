@@ -149,6 +149,20 @@ class WaitsTest {
         });
     }
 
+    /** The first hold is in its last hour all along. In the second case it is also in its last tenth, when a longer wait would renew it. */
+    @ParameterizedTest
+    @CsvSource({"stock, 5", "shipping, 5", "confirm, 5", "stock, 190", "shipping, 190", "confirm, 190"})
+    void aWaitThatEndsBeforeItsHoldMakesNoSecondOne(String before, int seconds) {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':200}");
+            SeenOrder order = place(shop, before, Duration.ofSeconds(seconds), "pass");
+            shop.idle(seconds + 3);
+
+            assertThat(shop.executed()).isEqualTo(ALL);
+            assertThat(shop.read(order).getReplays()).isZero();
+        });
+    }
+
     /** The provider keeps no record of the void that it refuses, so only the renewal's note shows that the order may have read stuck. */
     @Test
     void aRestoreParksAnOrderWhoseRenewalHadFailed() {

@@ -8,7 +8,9 @@ public final class Share {
     /** Work on this many bytes costs about as much again as work on none. An ordinary order has a tenth of it. */
     public static final int ORDINARY_BYTES = 2048;
 
-    private int stores;
+    public final SparePace pace = new SparePace();
+
+ private int stores;
     private long bytesInFlight;
 
     /** How many the node leads. */
