@@ -47,13 +47,13 @@ async def play_restores(trial: Trial, marked: bool) -> None:
     """
     await trial.providers.put("settings", {"key_lifetime_s": 1})
     for providers_down_s in (0, 4) if marked else (0,):
-        await _restore(trial, providers_down_s, marked)
+        await restore(trial, providers_down_s, marked)
     for name, provider in (("payment", trial.providers.payment), ("warehouse", trial.providers.warehouse)):
         collapses = (await provider.get("stats"))["collapses"]
         trial.recorder.add(Probe("P21", not collapses, f"{name} collapsed {collapses} times"))
 
 
-async def _restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
+async def restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
     cluster, client, providers = trial.cluster, trial.client, trial.providers
     await providers.payment.put("faults", PAYMENT_RULES)
     await providers.warehouse.put("faults", WAREHOUSE_RULES)

@@ -19,6 +19,7 @@ from .settling import survey_letters
 from .shoppers import JINXED_TOKEN
 from .trial import CAPACITY, CAPACITY_LIMITS, RATE, Scenario, Trial
 from .twins import play_twins
+from .waits import play_waits
 
 
 async def _shuffled(trial: Trial, *faults: Callable[[], Awaitable[None]]) -> None:
@@ -42,13 +43,6 @@ async def _smoke(trial: Trial) -> None:
     nodes = trial.nodes
     await _be_unreliable(trial)
     await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all)
-
-
-async def _waits(trial: Trial) -> None:
-    nodes = trial.nodes
-    trial.shoppers.with_waits = True
-    await _be_unreliable(trial)
-    await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all, nodes.freeze)
 
 
 async def _partitions(trial: Trial) -> None:
@@ -261,6 +255,6 @@ LANES = (
         Scenario("restore", partial(play_restores, marked=True), meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
-        Scenario("waits", _waits, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "D23", "D24")),
+        Scenario("waits", play_waits, shards=6, archive_after_s=4, meddling=False, balances=False, budget_s=BUDGET_S, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24")),
     ),
 )

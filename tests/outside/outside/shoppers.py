@@ -26,6 +26,7 @@ class Shoppers:
         self.refunds: list[tuple[str, str, str, int | None]] = []  # as `Client.refund` takes them
         self.most_late_s = 0.0
         self.with_waits = False
+        self.long_wait_s = 0  # of one wait in five
         self._client = client
         self._recorder = recorder
         self._seed = seed
@@ -103,12 +104,18 @@ class Shoppers:
         dice, customer = random.Random(f"{self._seed}/{number}"), f"waiter|{number}"
         self.customers.add(customer)
         before, then = dice.choice(("payment", "stock", "shipping", "confirm")), dice.choice(("pass", "cancel"))
-        waits = [{"name": "review", "before": before, "timeout": f"{WAIT_S}s", "then": then}]
-        if view := await self._place(self._intent(dice, 2 * number, customer, "only", waits=waits)):
-            await self._pause(dice.uniform(0, 1.5 * WAIT_S))
+        wait_s = self.long_wait_s if self.long_wait_s and dice.random() < 0.2 else WAIT_S
+        waits = [{"name": "review", "before": before, "timeout": f"{wait_s}s", "then": then}]
+        intent = self._intent(dice, 2 * number, customer, "only", waits=waits)
+        if view := await self._place(intent):
+            self.accepted.append(intent)
+            await self._pause(dice.uniform(0, 1.5 * wait_s))
             passes = (self._client.pass_wait(customer, view.id, "review") for _ in range(dice.randrange(3)))
             await asyncio.gather(*passes, *([self._client.cancel(customer, view.id)] if dice.random() < 0.2 else []))
             await self._follow(view)
+            if dice.random() < 0.1:
+                await self._client.erase(customer)
+                await self._client.read(customer, view.id)
 
     async def _shop_and_be_challenged(self, number: int) -> None:
         """A new customer passes, fails or abandons a challenge. Wakes, true or false, race its timeout."""

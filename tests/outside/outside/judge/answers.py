@@ -10,7 +10,7 @@ from itertools import pairwise
 from ..record import FINAL, Call, View, digest, total
 from .evidence import WAREHOUSE_CALLS, Evidence, Order, Sighting, group
 from .limits import NOTE_WAIT_S, RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
-from .restores import goes_forward, recovered_between
+from .restores import forgotten, goes_forward, recovered_between
 from .verdicts import Verdicts
 
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
@@ -230,6 +230,7 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                     most = sum(call.start < seen.end for call in asked)
                     verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)
                 cancelled = seen.view.status == "cancelled" and order.id not in evidence.record.returned
+                cancelled = cancelled and seen.view.reason != "wait_timed_out"  # which D23 judges
                 for verb, done in (("replay", replays > 0), ("cancel", cancelled)):
                     if done:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)
@@ -241,6 +242,9 @@ def restores_charge_nobody_unasked(evidence: Evidence, verdicts: Verdicts) -> No
             known = [seen.end for seen in order.sightings] + [entry.received for entry in order.entries]
             if min(known, default=math.inf) > restore.restored_at:
                 continue
+            lost = (entry for entry in order.entries if entry.position and entry.operation != "lookup")
+            if order.waits() and not any(forgotten([restore], entry.received, entry.received) for entry in lost):
+                continue  # It has only waited since the copy, so the restore has lost nothing of it.
             asked = [call.start for call in evidence.replays_asked(order) if call.end > restore.restored_at]
             for entry in order.entries:
                 if entry.executed and entry.operation in ("authorize", "capture") and entry.at > restore.recovering_at:

@@ -32,9 +32,9 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             if operation == "reserve":
                 # Once the goods are booked, a replay is of the payment alone.
                 replays = 0 if order.first("booked") < effects[-1].entry.at else replays
-            elif order.own_replays(math.inf):
+            elif order.replays_of_a_capture(math.inf):
                 replayed = min(replayed, order.first("no_hold"))
-            apart = all(max(a.until, replayed) < b.entry.at for a, b in pairwise(effects))
+            apart = all(max(a.until, min(replayed, order.renewable_from(a))) < b.entry.at for a, b in pairwise(effects))
             verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
             if undos:

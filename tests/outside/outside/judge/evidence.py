@@ -5,9 +5,10 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from ..record import Call, Entry, Fault, Intent, Record, View, after_erasure, digest, mark, total
+from .limits import DATE_ERROR_S, LEAST_MARGIN_S, MOST_MARGIN_S
 from .restores import forgotten
 
 T = TypeVar("T")
@@ -26,6 +27,11 @@ def group(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
     for item in items:
         groups[key(item)].append(item)
     return groups
+
+
+def margin_s(hold: Entry) -> float:
+    """How long before its end the nodes may stop relying on a hold."""
+    return min(max((hold.expires - hold.at) / 10, LEAST_MARGIN_S), MOST_MARGIN_S) + DATE_ERROR_S
 
 
 class Sighting(NamedTuple):
@@ -59,7 +65,19 @@ class Order:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
+    def waits(self) -> list[dict[str, Any]]:
+        return self.intent.body.get("waits", []) if self.intent else []
+
+    def renewable_from(self, hold: Effect) -> float:
+        """An order with a wait replaces a hold by itself, but only one that has stood until its end was near."""
+        near = hold.entry.expires - margin_s(hold.entry)
+        return near if self.waits() and near < hold.until else math.inf
+
     def own_replays(self, until: float) -> int:
+        renewals = sum(self.renewable_from(hold) < until for hold in self.effects["authorize"])
+        return renewals + self.replays_of_a_capture(until)
+
+    def replays_of_a_capture(self, until: float) -> int:
         """The cluster replays an order once by itself, after a capture has found its hold expired, and not voided."""
         expiries = {
             hold.entry.key: hold.entry.expires for hold in self.effects["authorize"] if hold.entry.expires <= hold.until

@@ -1,8 +1,6 @@
 """Promises about holds that expire."""
 
-from ..record import Entry
-from .evidence import Evidence
-from .limits import DATE_ERROR_S, LEAST_MARGIN_S, MOST_MARGIN_S
+from .evidence import Evidence, margin_s
 from .verdicts import Verdicts
 
 
@@ -15,12 +13,8 @@ def nothing_is_done_on_an_expired_hold(evidence: Evidence, verdicts: Verdicts) -
             verdicts.expect("D16", valid, f"{entry.operation} on an expired hold", *order.entries)
         for seen in order.sightings:
             if seen.view.reason == "hold_expired":
-                true = any(hold.expires < seen.end + _margin_s(hold) for hold in holds)
+                true = any(hold.expires < seen.end + margin_s(hold) for hold in holds)
                 verdicts.expect("D16", true, "hold_expired, but no hold is near its end", seen, *order.entries)
-
-
-def _margin_s(hold: Entry) -> float:
-    return min(max((hold.expires - hold.at) / 10, LEAST_MARGIN_S), MOST_MARGIN_S) + DATE_ERROR_S
 
 
 def short_holds_suffice(evidence: Evidence, verdicts: Verdicts) -> None:

@@ -95,6 +95,9 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             yield Probe("P6", not back, f"it went back across a restore: {was}, then {back[:1]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
+            if any(call.kind == "pass" and call.end < restore.restored_at for call, _ in sightings[order]):
+                stood = all(view.reason != "wait_timed_out" for view in later)
+                yield Probe("D23", stood, f"a restore lost a pass: {was}, then {later[-1]}")
             if was.refunds:
                 kept = all({each[:2] for each in was.refunds} <= {each[:2] for each in view.refunds} for view in later)
                 yield Probe("D19", kept, f"a restore lost a refund: {was}, then {later[0]}")

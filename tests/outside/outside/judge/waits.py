@@ -1,4 +1,4 @@
-"""What the manual promises of an order that waits. Each of these orders has one wait, and no restore."""
+"""What the manual promises of an order that waits. Each of these orders has one wait."""
 
 import math
 from collections.abc import Iterator
@@ -18,8 +18,7 @@ BETWEEN = {
 
 def _waiting(evidence: Evidence) -> Iterator[tuple[Order, dict[str, Any]]]:
     for order in evidence.orders.values():
-        if order.intent:
-            yield from ((order, wait) for wait in order.intent.body.get("waits", ()))
+        yield from ((order, wait) for wait in order.waits())
 
 
 def _earliest_timeout(order: Order, wait: dict[str, Any]) -> float:
@@ -46,4 +45,16 @@ def a_timeout_cancels_only_when_due(evidence: Evidence, verdicts: Verdicts) -> N
             verdicts.expect("D23", order.id not in passed, "timed out although its pass was acknowledged", seen)
 
 
-CHECKS = (a_wait_holds_its_step_back, a_timeout_cancels_only_when_due)
+def a_long_wait_keeps_a_hold(evidence: Evidence, verdicts: Verdicts) -> None:
+    """The run must also have put that to the test."""
+    waiting = [order for order, _ in _waiting(evidence) if order.own_replays(math.inf)]
+    if waiting:
+        renewed = any(
+            evidence.asked("replay", order) > hold.entry.at and order.effects["capture"]
+            for order in waiting
+            for hold in order.effects["authorize"][1:]
+        )
+        verdicts.expect("D23", renewed, "no wait renewed its hold and was then charged")
+
+
+CHECKS = (a_long_wait_keeps_a_hold, a_wait_holds_its_step_back, a_timeout_cancels_only_when_due)

@@ -83,7 +83,7 @@ final class Closing {
         }
     }
 
-    /** An order that a recovery brought back has no payment token, so no replay can renew its hold. */
+    /** No replay can renew the hold of an order that a recovery brought back without its token, or whose card needs its shopper. */
     private void dismissWhatCannotBePaid() {
         for (Letter letter : letters()) {
             SeenOrder order = world.insist(
@@ -91,8 +91,7 @@ final class Closing {
                     then -> world.clients.shop(
                             Clients.reading(letter.order),
                             answer -> then.accept(answer.getOrdersCount() > 0 ? answer.getOrders(0) : null)));
-            if (Recollection.hasNoBasket(order) && order.getCharge().equals("failed")) {
-                world.story.count("returned orders whose hold had ended", 1);
+            if ((Recollection.hasNoBasket(order) || needsItsShopper(order)) && order.getCharge().equals("failed")) { world.story.count("orders that no replay could pay for", 1);
                 world.<Exchange>insist(
                         "a dismissal",
                         then -> world.clients.intervene(
@@ -103,6 +102,13 @@ final class Closing {
                 comeToRest();
             }
         }
+    }
+
+    private boolean needsItsShopper(SeenOrder order) {
+        return world.providers.calls().reversed().stream()
+                .filter(call -> call.getOrder().equals(order.getId()) && call.getOperation().equals("authorize"))
+                .limit(1)
+                .anyMatch(call -> call.getResult().equals("declined") && call.getPaymentToken().startsWith("tok_challenge"));
     }
 
     private record Letter(SeenOrder order, String service, String reason) {}
