@@ -892,3 +892,11 @@ A second reader accepts that from the diff. The word needs two lost disks and ev
 | The outside check, `effects.py` | An unanswered challenge is a reason for `payment_declined` | Only for an order that has `payment`. D24 requires that the provider was asked at the timeout |
 | `check-provider`'s clean-up | It refunds what a look-up shows as captured, and the whole amount only if that is nothing | An amended capture takes less than the hold |
 | The workload `olist` | It has challenges, shortages, amendments and returns. Its refunds and parcels come after its last pass | They came while most orders still waited, and were refused. Fewer of its baskets have a sale's item, so that 0.6% meet a shortage |
+
+## Waits that outlast their holds
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The simulation's closing | Its operator also dismisses a failed capture whose card needs its shopper (seeds 192000000057 and 64009742876) | The hold had expired while captures were refused, and the simulator declines such a card when no shopper is there. That is the stated `charge: failed`, which no plain replay can end. It applies only if the ledger's last authorization is such a decline |
+| The outside check, P3 and P13 | An order with a wait may have a second hold and a replay that nobody asked for | Only if the first hold stood until its last tenth. The check had no such order before, and `test_waits.py` shows that an earlier renewal, or one without a wait, fails both |
+| The outside check, P13 | An order with a wait may be charged after a restore with no replay, and may be cancelled by its timeout | Only if no provider stored a call of it between the copy and the restore, as the manual says. D23 judges the timeout. P13 was not judged for waits before |

@@ -18,7 +18,7 @@ Only the first and the last were built. `SleepTimer` wraps Netty's wait for sock
 
 ## Headroom
 
-Each kind of work may grow by the factor `(its share − queue / 750 ms) / busy share`. The shares are the order of priority: 1.03 for new orders, 0.72 for the backlog and 0.68 for scrubbing. The last two [were a tenth higher](draining-beside-a-sale.md) at first. Answers are never held back.
+Each kind of work may grow by the factor `(its share − queue / 750 ms) / busy share`. The shares are the order of priority: 1.03 for new orders, 0.72 for the backlog, 0.68 for scrubbing and 0.55 for [timeouts](waits.md#a-million-timeouts-in-one-second). The last two [were a tenth higher](draining-beside-a-sale.md) at first. Answers are never held back.
 `Admission` takes its recent rate times that factor, and `CatchUp` moves its rate a quarter of the way there each second.
 
 We tried the constants on a model first. It had ticks of 12 ms, a collection each second, and orders that cost 70% of their CPU about half a second after their acceptance. At 1.2 times its capacity:

@@ -255,6 +255,17 @@ LANES = (
         Scenario("restore", partial(play_restores, marked=True), meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
-        Scenario("waits", play_waits, shards=6, archive_after_s=4, meddling=False, balances=False, budget_s=BUDGET_S, rate=100, linger_s=5, promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24")),
+        Scenario(
+            "waits",
+            play_waits,
+            shards=6,
+            archive_after_s=4,
+            meddling=False,
+            balances=False,
+            budget_s=BUDGET_S,
+            rate=100,
+            linger_s=5,
+            promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24"),
+        ),
     ),
 )

@@ -4,7 +4,7 @@ import unittest
 
 from outside.record import Record
 
-from .story import call, honest_record, read
+from .story import call, entry, honest_record, read
 from .test_judge import judge
 
 
@@ -16,6 +16,20 @@ def waiting_record(timeout: str, then: str) -> Record:
 
 def passed(record: Record, at: float, status: int = 202) -> Record:
     record.calls.append(call("pass", at, status=status, code="wait_closed" if status == 409 else None, order="good"))
+    return record
+
+
+def renewed(at: float, waits: bool = True) -> Record:
+    """The hold of `good` lasts from 2 to 9, and is replaced with no replay."""
+    record = passed(waiting_record("60s", "cancel"), at=1) if waits else honest_record()
+    record.calls = [each for each in record.calls if (each.kind, each.order) != ("read", "good")]
+    record.faults = [fault for fault in record.faults if fault.name != "poison"]
+    audit = next(each for each in record.calls if each.kind == "audit")
+    audit.views[2] = audit.views[2]._replace(replays=1)
+    rest = (entry("good", name, 8 + step / 10) for step, name in enumerate(("reserve", "book", "capture", "dispatch")))
+    again = entry("good", "void", at, undone=[20]), entry("good", "authorize", at + 0.1)
+    record.ledger[:5] = [record.ledger[0]._replace(expires=9), *again, *rest]
+    record.ledger.sort(key=lambda line: line.at)
     return record
 
 
@@ -45,3 +59,8 @@ class WaitsTest(unittest.TestCase):
         ):
             record.calls.append(read(30, "good", status="cancelled", reason="wait_timed_out"))
             self.assertIn(story, stories(record))
+
+    def test_only_a_waiting_order_renews_its_hold_unasked_and_only_near_its_end(self) -> None:
+        self.assertEqual({}, judge(renewed(at=6.5)).stories)
+        for record in (renewed(at=3.7), renewed(at=6.5, waits=False)):
+            self.assertEqual({"P3", "P13"}, {*judge(record).broken})

@@ -1,5 +1,6 @@
 package larkspur.orders;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -52,7 +53,16 @@ class TimerTest {
     }
 
     @Test
-    void timeoutsWhoseHandlerThrowsHoldUpNoOtherAndAreTriedAgain() {
+    void theOtherHalfsTimeoutsDelayNoneOfItsOwn() {
+        IntStream.range(0, 100).forEach(due -> set(due, HIGH, "the other half's"));
+        set(100, LOW, "own");
+        bench.shards = 2;
+
+        assertThat(fireAt(100)).isFalse();
+        assertThat(fired).containsExactly("own");
+    }
+
+    @Test void timeoutsWhoseHandlerThrowsHoldUpNoOtherAndAreTriedAgain() {
         poison = "bad";
         set(1, LOW, "bad");
         set(2, LOW, "bad");

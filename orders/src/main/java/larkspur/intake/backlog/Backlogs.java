@@ -35,6 +35,9 @@ public final class Backlogs {
     /** In a round while the window is full, which passes alone can do. A shard then has ten rounds a second. */
     private static final int FEWEST_TIMEOUTS = 5;
 
+    /** A round of timeouts can make up for so many, which is over 4,000 a second on a node. */
+    private static final int MOST_NEWLY_WAITING = 50;
+
     public enum Tally {
         PENDING,
         REPLAYING,
@@ -140,6 +143,11 @@ public final class Backlogs {
  long woken = totals.getResumed() + totals.getReplaying() + Math.max(0, totals.getFinishing() - totals.getPending());
  // A shard that has lent all of its allowance still takes them one at a time.
         return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - woken, FEWEST_TIMEOUTS, TIMEOUT_WINDOW));
+    }
+
+    /** Each order that begins to wait lets one time out, however busy the node is. A shop whose orders all wait would otherwise fall ever further behind. */
+    public static int timeoutsOwed(Transaction tx) {
+        return totals(tx).getNewlyWaiting();
     }
 
     public void setWaitingLimit(long clusterLimit) {
@@ -291,7 +299,7 @@ public final class Backlogs {
         return switch (tally) {
             case PENDING -> totals.setPending(totals.getPending() + delta);
             case REPLAYING -> totals.setReplaying(totals.getReplaying() + delta);
-            case WAITING -> totals.setWaiting(totals.getWaiting() + delta);
+            case WAITING -> totals.setWaiting(totals.getWaiting() + delta).setNewlyWaiting(Math.clamp(totals.getNewlyWaiting() + delta, 0, MOST_NEWLY_WAITING));
             case RESUMED -> totals.setResumed(totals.getResumed() + delta);
             case STUCK_AT_PAYMENT -> totals.setStuckAtPayment(totals.getStuckAtPayment() + delta);
             case STUCK_AT_STOCK -> totals.setStuckAtStock(totals.getStuckAtStock() + delta);

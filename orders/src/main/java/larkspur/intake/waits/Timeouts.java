@@ -40,12 +40,16 @@ public final class Timeouts {
     /** Handles some that are due, so that a million at once leave the node's time to new orders. Returns whether to call it again sooner. */
  public static boolean fire(Transactions store, Backlogs backlogs) {
         int[] room = {0};
-        store.attempt(tx -> {
-            room[0] = backlogs.roomForTimeouts(tx);
-            return true;
-        });
-        return room[0] > 0 && store.inSpareTime(most -> TIMER.fire(store, Transaction::elapsedMillis, Math.min(most, room[0]), (tx, key, _) -> onTimeout(tx, new OrderRef(key))) && most <= room[0]);
-    }
+ int[] owed = {0};
+ store.attempt(tx -> {
+   room[0] = backlogs.roomForTimeouts(tx);
+   owed[0] = Backlogs.timeoutsOwed(tx);
+   return true;
+ });
+ return room[0] > 0 && store.inSpareTime(spare -> {
+    int most = Math.min(Math.max(spare, owed[0]), room[0]);
+    return TIMER.fire(store, Transaction::elapsedMillis, most, (tx, key, _) -> onTimeout(tx, new OrderRef(key))) && spare <= room[0];
+ }); }
 
     private static void onTimeout(Transaction tx, OrderRef ref) {
         if (UndecidedOrders.find(tx, ref) != null) {

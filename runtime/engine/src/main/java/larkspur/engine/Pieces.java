@@ -24,7 +24,7 @@ record Pieces(ServiceStore store, long periodNanos) implements Transactions {
     @Override
     public boolean inSpareTime(IntPredicate work) {
         Loop loop = store.world().loop();
-        return store.share().pace.round(loop.recentNanos(), periodNanos, loop.load().headroom(LoadMonitor.Priority.BACKLOG), work);
+        return store.share().pace.round(loop.recentNanos(), periodNanos, loop.load().headroom(LoadMonitor.Priority.TIMEOUTS), work);
     }
 
     @Override public void attemptIfCached(Consumer<Transaction> piece) {
