@@ -46,6 +46,10 @@ Renewing only at the pass was the other option. It costs fewer authorizations, b
 A waiting order has left its slot. It is counted apart from the backlog, and for each bucket, so that a split divides the count without reading an order. Its timeout is one row in the timer, on the store's elapsed time.
 Time of day would keep `until` exact through an outage of the cluster, but one clock that is an hour ahead would cancel orders early.
 
+### A million timeouts in one second
+
+A fixed bound of 1,000 timeouts a second for each shard filled a node that leads several, and broke the limits of a sale beside them. They now take only the node's spare time.
+
 ## What the seeds found
 
 | Found | Cause |

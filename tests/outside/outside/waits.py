@@ -10,7 +10,7 @@ OUTAGE_S = 8
 
 
 async def play_waits(trial: Trial) -> None:
-    """Long waits begin up to the restore, so renewals fall before the copy, in the time that is lost, and after the recovery."""
+    """Long waits begin up to the restore, so renewals fall before the copy, in the lost time, and after it."""
     nodes, providers = trial.nodes, trial.providers
     await providers.put("settings", {"hold_lifetime_s": HOLD_LIFETIME_S})
     trial.shoppers.with_waits, trial.shoppers.long_wait_s = True, HOLD_LIFETIME_S + 10

@@ -1,6 +1,5 @@
 package larkspur.orders;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import com.google.protobuf.StringValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import larkspur.spi.Table;
 import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
@@ -62,7 +62,8 @@ class TimerTest {
         assertThat(fired).containsExactly("own");
     }
 
-    @Test void timeoutsWhoseHandlerThrowsHoldUpNoOtherAndAreTriedAgain() {
+    @Test
+    void timeoutsWhoseHandlerThrowsHoldUpNoOtherAndAreTriedAgain() {
         poison = "bad";
         set(1, LOW, "bad");
         set(2, LOW, "bad");

@@ -140,8 +140,9 @@ public final class Backlogs {
         long room =
                 Math.ceilDiv(Math.min(share(tx), allowance(tx)), 2) - Math.max(moving(totals), totals.getFinishing());
         // A sale has fewer orders finishing than pending, so the rest have come out of waits.
- long woken = totals.getResumed() + totals.getReplaying() + Math.max(0, totals.getFinishing() - totals.getPending());
- // A shard that has lent all of its allowance still takes them one at a time.
+        long woken =
+                totals.getResumed() + totals.getReplaying() + Math.max(0, totals.getFinishing() - totals.getPending());
+        // A shard that has lent all of its allowance still takes them one at a time.
         return Math.clamp(room, busy == 0 ? 1 : 0, Math.clamp(TIMEOUT_WINDOW - woken, FEWEST_TIMEOUTS, TIMEOUT_WINDOW));
     }
 
@@ -299,7 +300,9 @@ public final class Backlogs {
         return switch (tally) {
             case PENDING -> totals.setPending(totals.getPending() + delta);
             case REPLAYING -> totals.setReplaying(totals.getReplaying() + delta);
-            case WAITING -> totals.setWaiting(totals.getWaiting() + delta).setNewlyWaiting(Math.clamp(totals.getNewlyWaiting() + delta, 0, MOST_NEWLY_WAITING));
+            case WAITING ->
+                totals.setWaiting(totals.getWaiting() + delta)
+                        .setNewlyWaiting(Math.clamp(totals.getNewlyWaiting() + delta, 0, MOST_NEWLY_WAITING));
             case RESUMED -> totals.setResumed(totals.getResumed() + delta);
             case STUCK_AT_PAYMENT -> totals.setStuckAtPayment(totals.getStuckAtPayment() + delta);
             case STUCK_AT_STOCK -> totals.setStuckAtStock(totals.getStuckAtStock() + delta);

@@ -38,18 +38,25 @@ public final class Timeouts {
     private Timeouts() {}
 
     /** Handles some that are due, so that a million at once leave the node's time to new orders. Returns whether to call it again sooner. */
- public static boolean fire(Transactions store, Backlogs backlogs) {
+    public static boolean fire(Transactions store, Backlogs backlogs) {
         int[] room = {0};
- int[] owed = {0};
- store.attempt(tx -> {
-   room[0] = backlogs.roomForTimeouts(tx);
-   owed[0] = Backlogs.timeoutsOwed(tx);
-   return true;
- });
- return room[0] > 0 && store.inSpareTime(spare -> {
-    int most = Math.min(Math.max(spare, owed[0]), room[0]);
-    return TIMER.fire(store, Transaction::elapsedMillis, most, (tx, key, _) -> onTimeout(tx, new OrderRef(key))) && spare <= room[0];
- }); }
+        int[] owed = {0};
+        store.attempt(tx -> {
+            room[0] = backlogs.roomForTimeouts(tx);
+            owed[0] = Backlogs.timeoutsOwed(tx);
+            return true;
+        });
+        return room[0] > 0
+                && store.inSpareTime(spare -> {
+                    int most = Math.min(Math.max(spare, owed[0]), room[0]);
+                    return TIMER.fire(
+                                    store,
+                                    Transaction::elapsedMillis,
+                                    most,
+                                    (tx, key, _) -> onTimeout(tx, new OrderRef(key)))
+                            && spare <= room[0];
+                });
+    }
 
     private static void onTimeout(Transaction tx, OrderRef ref) {
         if (UndecidedOrders.find(tx, ref) != null) {
@@ -61,18 +68,26 @@ public final class Timeouts {
             endDueWaits(order);
             long renewalDue = order.state().waits.getRenewalDueMillis();
             if (renewalDue != 0 && renewalDue <= tx.elapsedMillis()) {
- Waits.changeList(order, WaitList.Builder::clearRenewalDueMillis);
- beginRenewal(order);
- }
+                Waits.changeList(order, WaitList.Builder::clearRenewalDueMillis);
+                beginRenewal(order);
+            }
             set(order);
         });
     }
 
     /** The moment may have been worked out by a wrong clock. It is then worked out again. */
     private static void beginRenewal(StoredOrder order) {
-        if (outlastsItsHold(order) && order.knowsProviderTime() && Holds.needsRenewal(order.state().holdExpiresAt, order.providerMillis())) {
+        if (outlastsItsHold(order)
+                && order.knowsProviderTime()
+                && Holds.needsRenewal(order.state().holdExpiresAt, order.providerMillis())) {
             Waits.changeList(order, list -> list.setRenewalAwaitsNote(true));
-            Notes.ask(order, Decision.RENEWAL, Notes.about(order).setNumber(order.state().replays.count()).setMayBeBooked(true).addSteps(Step.PAYMENT));
+            Notes.ask(
+                    order,
+                    Decision.RENEWAL,
+                    Notes.about(order)
+                            .setNumber(order.state().replays.count())
+                            .setMayBeBooked(true)
+                            .addSteps(Step.PAYMENT));
         }
     }
 
@@ -100,7 +115,8 @@ public final class Timeouts {
     public static void renewalNoted(StoredOrder order) {
         if (order.state().waits.getRenewalAwaitsNote()) {
             Waits.changeList(order, WaitList.Builder::clearRenewalAwaitsNote);
-            if (outlastsItsHold(order)) { Replays.renew(order, List.of(), List.of());
+            if (outlastsItsHold(order)) {
+                Replays.renew(order, List.of(), List.of());
             }
         }
     }
@@ -136,10 +152,15 @@ public final class Timeouts {
     /** Whether a wait may go on after the order's hold has ended. A stuck order gets no new hold until it is replayed. */
     private static boolean outlastsItsHold(StoredOrder order) {
         OrderState state = order.state();
-        if (!state.isUnderWay() || !state.isUndecided() || !state.isHeldBack() || state.isRenewing() || state.holdExpiresAt == 0) {
+        if (!state.isUnderWay()
+                || !state.isUndecided()
+                || !state.isHeldBack()
+                || state.isRenewing()
+                || state.holdExpiresAt == 0) {
             return false;
         }
-        long endMillis = order.tx().elapsedMillis() + Holds.latestDeadline(state.holdExpiresAt) - order.providerMillis();
+        long endMillis =
+                order.tx().elapsedMillis() + Holds.latestDeadline(state.holdExpiresAt) - order.providerMillis();
         return state.waits.getWaitsList().stream()
                 .anyMatch(wait -> isRunning(wait) && (wait.getDueMillis() > endMillis || !order.knowsProviderTime()));
     }

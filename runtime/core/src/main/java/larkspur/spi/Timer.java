@@ -71,7 +71,12 @@ public record Timer<M>(Table<M> table) {
         List<Timeout<M>> foreign = new ArrayList<>();
         store.attempt(tx -> {
             long now = clock.applyAsLong(tx);
-            scan(tx, timeout -> timeout.dueMillis <= now && (owns(tx.range(), timeout.subject) ? due : foreign).add(timeout) && due.size() < most && foreign.size() < DROPPED_AT_A_TIME);
+            scan(
+                    tx,
+                    timeout -> timeout.dueMillis <= now
+                            && (owns(tx.range(), timeout.subject) ? due : foreign).add(timeout)
+                            && due.size() < most
+                            && foreign.size() < DROPPED_AT_A_TIME);
             foreign.forEach(timeout -> cancel(tx, timeout.dueMillis, timeout.subject));
             return true;
         });

@@ -1,8 +1,8 @@
 package larkspur.spi;
 
-import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Runs pieces of background work one after another, each as a transaction of its own, so one that throws stops no other. */

@@ -1,12 +1,12 @@
 package larkspur.engine;
 
-import larkspur.platform.LoadMonitor;
-import larkspur.platform.Loop;
-import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import larkspur.engine.transactions.ServiceStore;
+import larkspur.platform.LoadMonitor;
+import larkspur.platform.Loop;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
@@ -24,10 +24,13 @@ record Pieces(ServiceStore store, long periodNanos) implements Transactions {
     @Override
     public boolean inSpareTime(IntPredicate work) {
         Loop loop = store.world().loop();
-        return store.share().pace.round(loop.recentNanos(), periodNanos, loop.load().headroom(LoadMonitor.Priority.TIMEOUTS), work);
+        return store.share()
+                .pace
+                .round(loop.recentNanos(), periodNanos, loop.load().headroom(LoadMonitor.Priority.TIMEOUTS), work);
     }
 
-    @Override public void attemptIfCached(Consumer<Transaction> piece) {
+    @Override
+    public void attemptIfCached(Consumer<Transaction> piece) {
         var _ = store.attemptWithoutWaiting(piece::accept, () -> {});
     }
 }

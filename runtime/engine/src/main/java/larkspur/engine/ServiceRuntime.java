@@ -73,7 +73,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private @Nullable ShardRecovery recovery;
     private boolean written = true;
     private long writtenMillis;
- private long periodNanos = UPKEEP_PERIOD.toNanos();
+    private long periodNanos = UPKEEP_PERIOD.toNanos();
 
     /** The next upkeep, while the store is dormant. */
     private Loop.@Nullable Timer dormancy;
@@ -207,7 +207,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     /** Returns whether it has more to do at once. */
     private boolean work() {
         Pieces pieces = new Pieces(store, periodNanos);
- outbox.upkeep(); if (store.backpressure().isFlowing()) {
+        outbox.upkeep();
+        if (store.backpressure().isFlowing()) {
             store.service().prune(pieces);
         }
         if (!store.backpressure().hasRoom()) {
@@ -250,7 +251,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
                 ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores()
                 : period - Math.floorMod(loop.nanoTime(), period);
         periodNanos = busy ? wait : UPKEEP_PERIOD.toNanos();
- Loop.Timer next = loop.schedule(Duration.ofNanos(wait), this::upkeep);
+        Loop.Timer next = loop.schedule(Duration.ofNanos(wait), this::upkeep);
         dormancy = dormant && !busy ? next : null;
     }
 

@@ -91,7 +91,9 @@ final class Closing {
                     then -> world.clients.shop(
                             Clients.reading(letter.order),
                             answer -> then.accept(answer.getOrdersCount() > 0 ? answer.getOrders(0) : null)));
-            if ((Recollection.hasNoBasket(order) || needsItsShopper(order)) && order.getCharge().equals("failed")) { world.story.count("orders that no replay could pay for", 1);
+            if ((Recollection.hasNoBasket(order) || needsItsShopper(order))
+                    && order.getCharge().equals("failed")) {
+                world.story.count("orders that no replay could pay for", 1);
                 world.<Exchange>insist(
                         "a dismissal",
                         then -> world.clients.intervene(
@@ -106,9 +108,11 @@ final class Closing {
 
     private boolean needsItsShopper(SeenOrder order) {
         return world.providers.calls().reversed().stream()
-                .filter(call -> call.getOrder().equals(order.getId()) && call.getOperation().equals("authorize"))
+                .filter(call -> call.getOrder().equals(order.getId())
+                        && call.getOperation().equals("authorize"))
                 .limit(1)
-                .anyMatch(call -> call.getResult().equals("declined") && call.getPaymentToken().startsWith("tok_challenge"));
+                .anyMatch(call -> call.getResult().equals("declined")
+                        && call.getPaymentToken().startsWith("tok_challenge"));
     }
 
     private record Letter(SeenOrder order, String service, String reason) {}

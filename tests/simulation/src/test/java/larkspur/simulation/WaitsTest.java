@@ -316,10 +316,12 @@ class WaitsTest {
     /** A node's pace for timeouts starts at 50 a second, and would need several seconds to reach this shop's. */
     @Test
     void timeoutsKeepUpWithTheOrdersThatBeginToWait() {
-        Plan plan = Plan.scripted(List.of("", "", ""), 1, 5000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 200);
+        Plan plan = Plan.scripted(
+                List.of("", "", ""), 1, 5000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 200);
         Shop.run(plan, Plant.NONE, shop -> {
             for (int order = 0; order < 1200; order++) {
-                shop.world.clients.shop(waiting(shop, "customer-" + order % 200, "stock", Duration.ofSeconds(1), "pass"), _ -> {});
+                shop.world.clients.shop(
+                        waiting(shop, "customer-" + order % 200, "stock", Duration.ofSeconds(1), "pass"), _ -> {});
                 shop.world.simulation.runFor(Duration.ofMillis(2));
             }
 

@@ -10,7 +10,7 @@ public final class Share {
 
     public final SparePace pace = new SparePace();
 
- private int stores;
+    private int stores;
     private long bytesInFlight;
 
     /** How many the node leads. */
