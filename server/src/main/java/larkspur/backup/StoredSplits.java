@@ -24,13 +24,17 @@ record StoredSplits(int founded, Points points) {
 
     /** Whether a restore would take the split that made this shard, and all before it. */
     boolean reach(int shard) throws IOException {
-        Optional<RestorePoint> child = points.latestOf(shard);
-        return child.isPresent()
-                && canTake(child.get())
-                && (shard == founded
-                        || points.latestOf(shard - 1)
-                                .filter(before -> before.state().getStoredSplit() >= shard - 1)
-                                .isPresent());
+        // Splits that follow each other closely must not each wait for a further segment of the one before.
+        for (int split = shard; split >= founded; split--) {
+            Optional<RestorePoint> child = points.latestOf(split);
+            if (split < shard && child.isPresent() && child.get().state().getStoredSplit() >= split) {
+                return true;
+            }
+            if (child.isEmpty() || !canTake(child.get())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether both halves of the split that made this group can be restored. */

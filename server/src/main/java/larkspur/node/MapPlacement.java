@@ -47,7 +47,12 @@ final class MapPlacement implements Placement {
 
     @Override
     public boolean wantsShard(int shard) {
-        return shard == clusterMap.shardMap().count() && clusterMap.splitting().getAsked();
+        return clusterMap.askedShards().contains(shard);
+    }
+
+    @Override
+    public boolean hasAllShardsBelow(int shard) {
+        return shard <= clusterMap.shardMap().count();
     }
 
     @Override

@@ -51,6 +51,8 @@ public enum Feature {
     SEALED_FILES(6),
     /** A silent voter leaves its group for a learner that gets no data. An earlier release would send it some, and delete the voter's replica. */
     STAND_INS(6),
+    /** Nodes that have left don't lengthen the heartbeat. A node of an earlier release would seem silent between its slower ones. */
+    HEARTBEAT_BY_STAYING_NODES(6),
     /** An order may wait before a step, until somebody passes it or the wait times out. */
     WAITS(6),
     /** A pass may amend its order, and an order may wait for its shopper when the warehouse has only a part of it. */

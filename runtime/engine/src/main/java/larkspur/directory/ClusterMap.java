@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,6 +35,8 @@ public final class ClusterMap {
     private Settings settings = Settings.getDefaultInstance();
     private long version;
     private ShardMap shardMap;
+    /** Negative until it has been counted. */
+    private int stayingNodes = -1;
 
     ClusterMap(Founding founding) {
         this.founding = founding;
@@ -87,6 +90,15 @@ public final class ClusterMap {
                 .count();
     }
 
+    /** Those that have not {@linkplain #hasLeft left}. */
+    int stayingNodes() {
+        if (stayingNodes < 0) {
+            stayingNodes =
+                    (int) seats.stream().filter(seat -> !hasLeft(seat.getNode())).count();
+        }
+        return stayingNodes;
+    }
+
     public Collection<GroupPlacement> groupPlacements() {
         return Collections.unmodifiableCollection(groupPlacements.values());
     }
@@ -95,9 +107,18 @@ public final class ClusterMap {
         return groupPlacement(Directory.GROUP).getSplitting();
     }
 
-    /** The group whose turn it is to split, if the services share one. */
-    GroupId nextToSplit() {
-        return new GroupId(founding.sharedGroups().getFirst(), shardMap.parentOf(shardMap.count()));
+    /** The group whose split makes this shard, if the services share one. */
+    GroupId parentOf(int shard) {
+        return new GroupId(founding.sharedGroups().getFirst(), shardMap.parentOf(shard));
+    }
+
+    /** The shards that are to be split off now, in the order of their forks. */
+    public List<Integer> askedShards() {
+        int next = shardMap.count();
+        return IntStream.range(
+                        next, splitting().getAsked() ? Math.max(next + 1, splitting().getAskedUntil()) : next)
+                .boxed()
+                .toList();
     }
 
     boolean has(GroupId group) {
@@ -265,6 +286,7 @@ public final class ClusterMap {
     }
 
     void put(NodeRecord seat) {
+        stayingNodes = -1;
         locations.put(seat.getNode(), Location.of(seat.getProfile()));
         if (seat.getNode() == seats.size()) {
             seats.add(seat);
@@ -280,6 +302,7 @@ public final class ClusterMap {
     }
 
     void put(GroupPlacement groupPlacement) {
+        stayingNodes = -1;
         GroupId group = GroupPlacements.idOf(groupPlacement);
         GroupPlacement old = groupPlacements.put(group, groupPlacement);
         if (group.shard() >= shardMap.count()) {

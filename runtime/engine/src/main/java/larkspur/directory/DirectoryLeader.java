@@ -40,6 +40,9 @@ final class DirectoryLeader implements Store.Leader {
     /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
     private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
 
+    /** Splits that follow each other within this time are getting on. That allows for the backup's wait between them. */
+    private static final int REVIEWS_BETWEEN_SPLITS = 8 * REVIEWS_PER_HEARTBEAT;
+
     /** How it reaches the nodes. */
     interface Audience {
         /** Takes the directory's whole map, once it has committed in this term. */
@@ -70,6 +73,7 @@ final class DirectoryLeader implements Store.Leader {
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
     private final HotGroups hot = new HotGroups();
+    private final Set<GroupId> slight = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
     /** The requests to declare a node gone, which its next heartbeat refuses. */
     private final Map<Integer, List<Consumer<String>>> awaitingSilence = new HashMap<>();
@@ -79,6 +83,7 @@ final class DirectoryLeader implements Store.Leader {
     private boolean planIsOld = true;
     private boolean planning;
     private long seatsChangedAt;
+    private long splitsAdvanceUntil;
     private boolean current = true;
     private boolean hasSealed;
     private Runnable onDeposed = () -> {};
@@ -140,9 +145,15 @@ final class DirectoryLeader implements Store.Leader {
                 .setProfile(heartbeat.getProfile())
                 .setState(seat.getState() == NodeRecord.State.LOST ? NodeRecord.State.ACTIVE : seat.getState())
                 .build());
-        heartbeat
-                .getLoadsList()
-                .forEach(load -> hot.hear(new GroupId(load.getService(), load.getShard()), load.getBytesPerSecond()));
+        for (Heartbeat.Load load : heartbeat.getLoadsList()) {
+            GroupId group = new GroupId(load.getService(), load.getShard());
+            hot.hear(group, load.getBytesPerSecond());
+            if (load.getSlight()) {
+                slight.add(group);
+            } else {
+                slight.remove(group);
+            }
+        }
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
             GroupPlacement groupPlacement =
                     clusterMap.groupPlacement(new GroupId(report.getService(), report.getShard()));
@@ -171,11 +182,13 @@ final class DirectoryLeader implements Store.Leader {
                     .setRecorded(report.getCommitted())
                     .setPlan(ledger.nextVersion())
                     .setStarted(true));
-            // The next split waits for a review, which has this heartbeat's word on whether it may begin.
+            // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may begin.
             ledger.put(clusterMap.splitting().toBuilder()
-                    .clearAsked()
+                    .setAsked(clusterMap.splitting().getAskedUntil() > clusterMap.shardMap().count())
                     .clearWaitsFor()
                     .build());
+            ledger.tellParents();
+            splitsAdvanceUntil = roll.reviews() + REVIEWS_BETWEEN_SPLITS;
             planIsOld = true;
             // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
             seatsChangedAt = roll.reviews();
@@ -184,7 +197,7 @@ final class DirectoryLeader implements Store.Leader {
 
     private void reviewSplits() {
         lastHeartbeats.keySet().removeIf(node -> !roll.isPresent(node));
-        ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning));
+        ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning, roll.reviews() < splitsAdvanceUntil));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
@@ -352,7 +365,7 @@ final class DirectoryLeader implements Store.Leader {
                     .steps(goals)
                     .forEach((group, aim) -> aim(clusterMap.groupPlacement(group), aim));
         }
-        new Mover(clusterMap, roll::isPresent, roll::isOverdue, shortOfDisk)
+        new Mover(clusterMap, roll::isPresent, roll::isOverdue, shortOfDisk, slight)
                 .steps(goals, roll.reviews() - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(clusterMap.groupPlacement(group), new Aim(target)));
         answerWhenShown(due);

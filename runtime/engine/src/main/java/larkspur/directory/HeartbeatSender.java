@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import larkspur.platform.Feature;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +58,10 @@ final class HeartbeatSender {
     }
 
     static Duration heartbeatPeriod(ClusterMap clusterMap) {
-        Duration period = PERIOD_PER_NODE.multipliedBy(clusterMap.seats().size());
+        Duration period = PERIOD_PER_NODE.multipliedBy(
+                Feature.HEARTBEAT_BY_STAYING_NODES.isOnAt(ClusterVersion.in(clusterMap.settings()))
+                        ? clusterMap.stayingNodes()
+                        : clusterMap.seats().size());
         return period.compareTo(SHORTEST_PERIOD) > 0 ? period : SHORTEST_PERIOD;
     }
 
@@ -98,6 +102,14 @@ final class HeartbeatSender {
     void beat(int node) {
         lastSent = heartbeats.get();
         send(node, DirectoryMessage.newBuilder().setHeartbeat(lastSent));
+    }
+
+    /** Tells the leader of what this node's groups have done since the last heartbeat, if anything. */
+    void reportChanges() {
+        if (leader != null
+                && !lastSent.getReportsList().containsAll(heartbeats.get().getReportsList())) {
+            beat(leader);
+        }
     }
 
     /** A heartbeat out of turn, to which the node answers with its map. */
@@ -145,9 +157,8 @@ final class HeartbeatSender {
             }
             answered = false;
             beat(contact());
-        } else if (leader != null
-                && !lastSent.getReportsList().containsAll(heartbeats.get().getReportsList())) {
-            beat(leader);
+        } else {
+            reportChanges();
         }
         loop.schedule(STEP, this::step);
     }

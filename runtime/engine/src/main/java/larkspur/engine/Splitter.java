@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * install the child's fence ─▶ stop calling, and replace the own fence ─▶ fork ─▶ each half's first leader divides the rows
  * </pre>
  *
- * Orders are accepted until the fork, and again after the two elections that follow it.
+ * Several shards may take the first two steps at once, but they fork in the order of their children's numbers. Orders are accepted until the fork, and again after the two elections that follow it.
  */
 final class Splitter {
     private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
@@ -54,6 +54,7 @@ final class Splitter {
     private boolean active;
     private long giveUpNanos;
     private long recountNanos;
+    private int shardsSeen;
     private String waitsFor = "";
 
     Splitter(
@@ -69,6 +70,7 @@ final class Splitter {
         this.store = store;
         this.fence = fence;
         this.services = services;
+        this.shardsSeen = placement.shards();
         this.recountNanos = world.loop().nanoTime();
         this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
     }
@@ -106,7 +108,7 @@ final class Splitter {
 
     /** Call it last as an entry is sealed, when no call is in flight that the rows don't show. */
     void forkIfReady() {
-        if (!fence.isSplitting() || !isStill()) {
+        if (!fence.isSplitting() || !mayFork()) {
             return;
         }
         if (objection().isEmpty()) {
@@ -121,8 +123,12 @@ final class Splitter {
         return placement.wantsShard(fence.range().nextChild());
     }
 
-    private boolean isStill() {
-        return fence.isOpen() && fence.holdsAll() && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight);
+    private boolean hasTurn() {
+        return placement.hasAllShardsBelow(fence.range().nextChild());
+    }
+
+    private boolean mayFork() {
+        return hasTurn() && fence.isOpen() && fence.holdsAll() && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight);
     }
 
     private void stepAfter(Duration pause) {
@@ -175,14 +181,19 @@ final class Splitter {
     }
 
     private void awaitFork() {
-        if (isStill()) {
+        if (mayFork()) {
             services.getFirst().store.requestSeal();
+        }
+        if (placement.shards() > shardsSeen) {
+            // The splits before this one are getting on.
+            shardsSeen = placement.shards();
+            giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
         }
         if (world.loop().nanoTime() - giveUpNanos < 0) {
             stepAfter(POLL);
             return;
         }
-        waitsFor = objection().orElse(PROVIDERS);
+        waitsFor = objection().orElse(hasTurn() ? PROVIDERS : "the split before it");
         LOG.warn("The split of {} is put off, since it waits for {}", id, waitsFor);
         fence.giveUpSplit();
         stepAfter(AFTER_GIVING_UP);

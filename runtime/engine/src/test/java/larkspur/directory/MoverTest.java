@@ -36,7 +36,7 @@ class MoverTest {
                         .addAllTarget(target)
                         .setUnfinished(true)
                         .build()));
-        return new Mover(map, present, node -> node == GONE, Set.of())
+        return new Mover(map, present, node -> node == GONE, Set.of(), Set.of())
                 .steps(
                         map.groupPlacements().stream().collect(Collectors.toMap(GroupPlacements::idOf, _ -> goal)),
                         true);
@@ -90,7 +90,7 @@ class MoverTest {
                     .forEach(group -> fleet.put(group.toBuilder()
                             .setUnfinished(!group.getTargetList().equals(goals.get(GroupPlacements.idOf(group))))
                             .build()));
-            new Mover(fleet, _ -> true, _ -> false, Set.of())
+            new Mover(fleet, _ -> true, _ -> false, Set.of(), Set.of())
                     .steps(goals, false)
                     .forEach((group, target) -> arrive(fleet, fleet.groupPlacement(group), target));
         }

@@ -93,6 +93,9 @@ public interface Stores {
     /** How fast the group's log has grown over the last few minutes, or 0 if this node has no such replica. */
     long loggedBytesPerSecond(GroupId id);
 
+    /** Whether the group holds and logs so little that a copy of it costs next to nothing, as in a new cluster. */
+    boolean isSlight(GroupId id);
+
     /** Whether the disk could take the largest store once more. The halves of a fork share files only until each has merged its own. */
     boolean hasRoomToFork();
 

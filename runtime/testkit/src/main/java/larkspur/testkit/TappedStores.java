@@ -105,6 +105,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public boolean isSlight(GroupId id) {
+        return real.isSlight(id);
+    }
+
+    @Override
     public long loggedBytesPerSecond(GroupId id) {
         return real.loggedBytesPerSecond(id);
     }

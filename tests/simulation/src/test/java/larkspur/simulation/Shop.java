@@ -163,9 +163,13 @@ final class Shop {
 
     /** Returns the requests, with the answers that have come by the end. */
     List<Exchange> sell(int seconds) {
+        return sell(Duration.ofSeconds(seconds));
+    }
+
+    List<Exchange> sell(Duration time) {
         List<Exchange> history = world.clients.history();
         int first = history.size();
-        for (int order = 0; order < seconds * ORDERS_A_SECOND; order++) {
+        for (int order = 0; order < time.toMillis() * ORDERS_A_SECOND / 1000; order++) {
             world.clients.shop(world.shoppers.newOrder(customers.get(++lastCustomer)), _ -> {});
             world.simulation.runFor(Duration.ofSeconds(1).dividedBy(ORDERS_A_SECOND));
         }

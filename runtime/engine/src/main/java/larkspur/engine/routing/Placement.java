@@ -21,6 +21,11 @@ public interface Placement {
         return false;
     }
 
+    /** By the cluster's map. Shards are numbered without a gap, so none may be split off before this holds. */
+    default boolean hasAllShardsBelow(int shard) {
+        return shard <= shards();
+    }
+
     /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
     GroupId groupOf(StoreId store);
 
