@@ -49,6 +49,14 @@ final class DiskRoom {
             return new Space(totalBytes, freeBytes - bytes);
         }
 
+        /**
+         * Leaves out what others have taken or the file system keeps back, since the node can never have that. It stays four reserves large,
+         * so that a disk which others fill is filling before it is short.
+         */
+        Space usableBeside(long ownBytes) {
+            return new Space(Math.min(totalBytes, Math.max(ownBytes + freeBytes, 4 * RESERVE_BYTES)), freeBytes);
+        }
+
         Space dividedBy(int parts) {
             return new Space(totalBytes / parts, freeBytes / parts);
         }
@@ -61,7 +69,9 @@ final class DiskRoom {
     private final Path folder;
     private final long limitBytes;
     private final Function<Path, Space> disks;
-    private volatile long underLimitBytes = Long.MAX_VALUE;
+    /** The folder's size when it was last measured. */
+    private volatile long usedBytes;
+
     private volatile LongSupplier reservedForRows = () -> 0;
 
     DiskRoom(Path folder, OptionalLong stated) {
@@ -81,18 +91,22 @@ final class DiskRoom {
         this.disks = disks;
         this.limitBytes = stated.orElse(Long.MAX_VALUE);
         this.folder = folder.toAbsolutePath();
-        stated.ifPresent(limit -> {
-            ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-                    Thread.ofPlatform().name("disk-room").daemon().factory());
-            var _ = thread.scheduleWithFixedDelay(this::measure, 0, 500, TimeUnit.MILLISECONDS);
-        });
+        measure();
+        long pauseMillis = stated.isPresent() ? 500 : 10_000;
+        ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("disk-room").daemon().factory());
+        var _ = thread.scheduleWithFixedDelay(this::measure, pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
     }
 
-    /** Looks now at how much of a stated limit is used. */
+    /** Looks now at how large the folder is. That reads every file's size, so it is left out while nothing depends on it. */
     synchronized void measure() {
-        if (limitBytes != Long.MAX_VALUE) {
-            underLimitBytes = limitBytes - sizeOf(folder);
+        if (limitBytes != Long.MAX_VALUE || !isAmple(STORES) || !isAmple(LOG)) {
+            usedBytes = sizeOf(folder);
         }
+    }
+
+    private boolean isAmple(String part) {
+        return disks.apply(folder.resolve(part)).freeBytes - reservedForRows.getAsLong() >= 2 * AMPLE_BYTES;
     }
 
     /** From now on so many bytes, which merges and snapshots need, don't count as free. */
@@ -134,8 +148,9 @@ final class DiskRoom {
     /** A small disk or stated limit gets a smaller log. So does a small disk for the rows, since their margin follows the log's size. */
     Limits limits() {
         Limits full = Limits.PRODUCTION;
-        long logBytes =
-                Math.max(FEWEST_SEGMENTS * MIB, Math.min(ofLog().totalBytes, ofRows().totalBytes) / LOGS_IN_A_DISK);
+        long smallestBytes =
+                Math.min(limitedAt(LOG).totalBytes, limitedAt(STORES).totalBytes);
+        long logBytes = Math.max(FEWEST_SEGMENTS * MIB, smallestBytes / LOGS_IN_A_DISK);
         int segmentBytes = (int) Math.min(full.segmentBytes(), logBytes / FEWEST_SEGMENTS / MIB * MIB);
         return new Limits(
                 segmentBytes,
@@ -154,15 +169,19 @@ final class DiskRoom {
     }
 
     private Space ofRows() {
-        return limited(disks.apply(folder.resolve(STORES))).less(reservedForRows.getAsLong());
+        return limitedAt(STORES).usableBeside(usedBytes).less(reservedForRows.getAsLong());
     }
 
     private Space ofLog() {
-        return limited(disks.apply(folder.resolve(LOG)));
+        return limitedAt(LOG).usableBeside(usedBytes);
+    }
+
+    private Space limitedAt(String part) {
+        return limited(disks.apply(folder.resolve(part)));
     }
 
     private Space limited(Space disk) {
-        return new Space(Math.min(disk.totalBytes, limitBytes), Math.min(disk.freeBytes, underLimitBytes));
+        return new Space(Math.min(disk.totalBytes, limitBytes), Math.min(disk.freeBytes, limitBytes - usedBytes));
     }
 
     /** A folder that does not exist yet will be made on its parent's disk. */

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -89,6 +90,27 @@ class DiskRoomTest {
         return new DiskRoom(root, limit, path -> path.endsWith("stores") ? rows : log)
                 .limits()
                 .logIsApart();
+    }
+
+    @Test
+    void roomThatOthersHaveTakenDoesNotMakeAnEmptyNodesDiskFillingUntilItIsNearlyShort() {
+        DiskRoom room = new DiskRoom(root, OptionalLong.empty(), _ -> new Space(252L << 30, 24L << 30));
+        assertThat(room.isFilling()).isFalse();
+        assertThat(room.canSpare(1L << 30)).isTrue();
+        assertThat(room.fullest()).isEqualTo(new Space(24L << 30, 24L << 30));
+
+        room = new DiskRoom(root, OptionalLong.empty(), _ -> new Space(252L << 30, 1500 * MIB));
+        assertThat(room.isFilling()).isTrue();
+        assertThat(room.isShort()).isFalse();
+    }
+
+    @Test
+    void aDiskIsFillingOnceTheNodeHasUsedHalfOfWhatItCan() throws IOException {
+        try (RandomAccessFile rows = new RandomAccessFile(root.resolve("rows").toFile(), "rw")) {
+            rows.setLength(13L << 30);
+        }
+        assertThat(new DiskRoom(root, OptionalLong.empty(), _ -> new Space(252L << 30, 11L << 30)).isFilling())
+                .isTrue();
     }
 
     @Test
