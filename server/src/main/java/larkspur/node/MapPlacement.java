@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import java.util.function.IntSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +18,14 @@ final class MapPlacement implements Placement {
 
     private final ClusterSettings settings;
     private final ClusterMap clusterMap;
+    private final IntSupplier forkedShards;
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private final Map<Integer, List<Integer>> sharing = new HashMap<>();
     private long version;
     private ShardMap heard;
 
-    MapPlacement(ClusterSettings settings, ClusterMap clusterMap) {
+    MapPlacement(ClusterSettings settings, ClusterMap clusterMap, IntSupplier forkedShards) {
+        this.forkedShards = forkedShards;
         this.settings = settings;
         this.clusterMap = clusterMap;
         this.heard = clusterMap.shardMap();
@@ -51,8 +54,8 @@ final class MapPlacement implements Placement {
     }
 
     @Override
-    public boolean hasAllShardsBelow(int shard) {
-        return shard <= clusterMap.shardMap().count();
+    public int forkedShards() {
+        return forkedShards.getAsInt();
     }
 
     @Override

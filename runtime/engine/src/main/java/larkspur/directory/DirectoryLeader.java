@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.util.Comparator;
 import static larkspur.directory.RollCall.REVIEWS_PER_HEARTBEAT;
 
 import java.util.ArrayList;
@@ -158,7 +159,6 @@ final class DirectoryLeader implements Store.Leader {
             GroupPlacement groupPlacement =
                     clusterMap.groupPlacement(new GroupId(report.getService(), report.getShard()));
             if (!clusterMap.has(GroupPlacements.idOf(groupPlacement))) {
-                admitChild(groupPlacement, report);
                 continue;
             }
             GroupPlacement.Builder reported =
@@ -173,25 +173,39 @@ final class DirectoryLeader implements Store.Leader {
                 ledger.put(reported);
             }
         }
+        if (heartbeat.getReportsList().stream().anyMatch(this::isOfNextChild)) {
+            admitChildren();
+        }
     }
 
-    /** A group that has been split off is reported once it has committed an entry. */
-    private void admitChild(GroupPlacement besideParent, Heartbeat.Report report) {
-        if (besideParent.getShard() == clusterMap.shardMap().count()) {
-            ledger.put(besideParent.toBuilder()
+    private boolean isOfNextChild(Heartbeat.Report report) {
+        return report.getShard() == clusterMap.shardMap().count();
+    }
+
+    /** A group that has been split off is reported once it has committed an entry. Later ones may have been reported first. */
+    private void admitChildren() {
+        lastHeartbeats.values().stream()
+                .flatMap(heartbeat -> heartbeat.getReportsList().stream())
+                .sorted(Comparator.comparingInt(Heartbeat.Report::getShard))
+                .forEachOrdered(this::admitIfNext);
+        // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may begin.
+        ledger.put(clusterMap.splitting().toBuilder()
+                .setAsked(clusterMap.splitting().getAskedUntil() > clusterMap.shardMap().count())
+                .clearWaitsFor()
+                .build());
+        ledger.tellParents();
+        splitsAdvanceUntil = roll.reviews() + REVIEWS_BETWEEN_SPLITS;
+        planIsOld = true;
+        // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
+        seatsChangedAt = roll.reviews();
+    }
+
+    private void admitIfNext(Heartbeat.Report report) {
+        if (isOfNextChild(report)) {
+            ledger.put(clusterMap.groupPlacement(new GroupId(report.getService(), report.getShard())).toBuilder()
                     .setRecorded(report.getCommitted())
                     .setPlan(ledger.nextVersion())
                     .setStarted(true));
-            // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may begin.
-            ledger.put(clusterMap.splitting().toBuilder()
-                    .setAsked(clusterMap.splitting().getAskedUntil() > clusterMap.shardMap().count())
-                    .clearWaitsFor()
-                    .build());
-            ledger.tellParents();
-            splitsAdvanceUntil = roll.reviews() + REVIEWS_BETWEEN_SPLITS;
-            planIsOld = true;
-            // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
-            seatsChangedAt = roll.reviews();
         }
     }
 

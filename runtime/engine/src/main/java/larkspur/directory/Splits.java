@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -20,7 +21,10 @@ final class Splits {
     private static final int MOST_REPLICAS_ON_A_NODE = 128;
 
     /** They fork in turn, and each makes no call until then. See journal/splits-side-by-side.md. */
-    private static final int AT_ONCE = 8;
+    private static final int AT_ONCE = 16;
+
+    /** A node writes its forks' checkpoints one after another, and their shards take no orders meanwhile. */
+    private static final int AT_ONCE_ON_A_NODE = 3;
 
     private Splits() {}
 
@@ -80,7 +84,11 @@ final class Splits {
                 ? Math.min(map.shardMap().endOfDoubling(), hold.isEmpty() ? next + AT_ONCE : map.splitting().getAskedUntil())
                 : hold.isEmpty() ? next + 1 : next;
         int until = next;
-        while (until < Math.min(end, wanted) && mayBegin(parentOf(map, until), heard)) {
+        Map<Integer, Integer> onNode = new HashMap<>();
+        while (until < Math.min(end, wanted)
+                && mayBegin(parentOf(map, until), heard)
+                && parentOf(map, until).getTargetList().stream()
+                        .allMatch(node -> onNode.merge(node, 1, Integer::sum) <= AT_ONCE_ON_A_NODE)) {
             until++;
         }
         return Splitting.newBuilder()

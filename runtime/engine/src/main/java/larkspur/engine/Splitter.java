@@ -54,7 +54,7 @@ final class Splitter {
     private boolean active;
     private long giveUpNanos;
     private long recountNanos;
-    private int shardsSeen;
+    private int forksSeen;
     private String waitsFor = "";
 
     Splitter(
@@ -70,7 +70,7 @@ final class Splitter {
         this.store = store;
         this.fence = fence;
         this.services = services;
-        this.shardsSeen = placement.shards();
+        this.forksSeen = placement.forkedShards();
         this.recountNanos = world.loop().nanoTime();
         this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
     }
@@ -124,7 +124,7 @@ final class Splitter {
     }
 
     private boolean hasTurn() {
-        return placement.hasAllShardsBelow(fence.range().nextChild());
+        return fence.range().nextChild() <= placement.forkedShards();
     }
 
     private boolean mayFork() {
@@ -184,9 +184,9 @@ final class Splitter {
         if (mayFork()) {
             services.getFirst().store.requestSeal();
         }
-        if (placement.shards() > shardsSeen) {
+        if (placement.forkedShards() > forksSeen) {
             // The splits before this one are getting on.
-            shardsSeen = placement.shards();
+            forksSeen = placement.forkedShards();
             giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
         }
         if (world.loop().nanoTime() - giveUpNanos < 0) {

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.function.Consumer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,10 +46,16 @@ final class Forker {
     private final Siblings siblings;
     private final Map<GroupId, Replica> waitingParents = new HashMap<>();
     private final Set<GroupId> committedChildren = new HashSet<>();
+    private Consumer<GroupId> onCommitted = _ -> {};
 
     Forker(Host host, Siblings siblings) {
         this.host = host;
         this.siblings = siblings;
+    }
+
+    /** See {@link Stores#onForkCommitted}. */
+    void onCommitted(Consumer<GroupId> listener) {
+        onCommitted = listener;
     }
 
     /** Takes the next step for a fork that the parent's rows name, and returns whether none is left. */
@@ -59,6 +66,7 @@ final class Forker {
         if (child.equals(parent.group().id())) {
             return true;
         }
+        onCommitted.accept(child);
         if (atFork && !parent.checkpointer().hurry(() -> host.commit.include(parent))) {
             return false;
         }

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
@@ -30,6 +31,9 @@ public interface Stores {
 
     /** Sets what leads a group that has been {@linkplain Store#fork forked} on this node, which nobody may have placed yet. */
     void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading);
+
+    /** Sets the one listener that hears of the child of each committed fork that a replica here has applied, perhaps several times. */
+    void onForkCommitted(Consumer<GroupId> listener);
 
     /** Call it before a forked group is placed. If the parent's replica here has yet to reach the fork, the child's is then made from that. */
     void expectFork(GroupId parent, GroupId child);

@@ -1,5 +1,6 @@
 package larkspur.testkit;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -152,6 +153,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public void expectFork(GroupId parent, GroupId child) {
         real.expectFork(parent, child);
+    }
+
+    @Override
+    public void onForkCommitted(Consumer<GroupId> listener) {
+        real.onForkCommitted(listener);
     }
 
     @Override

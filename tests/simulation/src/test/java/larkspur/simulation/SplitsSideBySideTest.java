@@ -32,12 +32,12 @@ class SplitsSideBySideTest {
     }
 
     @Test
-    void twentyFourShardsDoubleInSecondsThoughCallsAreSlow() {
+    void twentyFourShardsDoubleWithinFourSeconds() {
         Shop.run(SIX_NODES, Plant.NONE, shop -> {
             slowPaymentDown(shop);
             shop.sell(5);
             shop.askForShards(2 * SHARDS);
-            List<Exchange> during = shop.sell(3);
+            List<Exchange> during = shop.sell(4);
 
             assertThat(shardsOf(shop)).isEqualTo(2 * SHARDS);
             assertThat(during).extracting(Exchange::getHttpStatus).containsOnly(202);
@@ -50,7 +50,7 @@ class SplitsSideBySideTest {
             slowPaymentDown(shop);
             shop.sell(5);
             shop.askForShards(2 * SHARDS);
-            while (shop.world.fleet.newestMap().askedShards().size() < 8) {
+            while (shop.world.fleet.newestMap().askedShards().size() < 3) {
                 shop.sell(Duration.ofMillis(50));
             }
             int dead = shop.world.fleet.newestMap().groupPlacement(new GroupId("orders", shardsOf(shop) - SHARDS + 1)).getTarget(0);

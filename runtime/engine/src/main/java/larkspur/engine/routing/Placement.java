@@ -21,9 +21,9 @@ public interface Placement {
         return false;
     }
 
-    /** By the cluster's map. Shards are numbered without a gap, so none may be split off before this holds. */
-    default boolean hasAllShardsBelow(int shard) {
-        return shard <= shards();
+    /** All shards below this number exist, or their forks have committed. Shards are numbered without a gap, so only this one may be split off next. */
+    default int forkedShards() {
+        return shards();
     }
 
     /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
