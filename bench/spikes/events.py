@@ -99,6 +99,11 @@ class Stage:
         collapse = {"over_ratio": 1.5, "for_s": 3, "down_s": 20}
         self.cluster.ask(self.cluster.provider("payment") + "/sim/settings", {"capacity": int(calls), "collapse": collapse})
 
+    def split(self, shards: str) -> None:
+        """N: an operator asks for N shards."""
+        self.cluster.spawn("split", [self.cluster.larkspur, "shards", "split", "--to", shards,
+                                     "--url", self.cluster.url(self.cluster.running()[0]), "--operator-key", self.cluster.operator_key])
+
     def mark(self, _: str) -> None:
         """Nothing happens, but a new line of figures begins."""
 
