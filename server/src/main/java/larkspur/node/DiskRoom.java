@@ -148,8 +148,7 @@ final class DiskRoom {
     /** A small disk or stated limit gets a smaller log. So does a small disk for the rows, since their margin follows the log's size. */
     Limits limits() {
         Limits full = Limits.PRODUCTION;
-        long smallestBytes =
-                Math.min(limitedAt(LOG).totalBytes, limitedAt(STORES).totalBytes);
+        long smallestBytes = Math.min(limitedAt(LOG).totalBytes, limitedAt(STORES).totalBytes);
         long logBytes = Math.max(FEWEST_SEGMENTS * MIB, smallestBytes / LOGS_IN_A_DISK);
         int segmentBytes = (int) Math.min(full.segmentBytes(), logBytes / FEWEST_SEGMENTS / MIB * MIB);
         return new Limits(

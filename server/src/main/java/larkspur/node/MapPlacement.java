@@ -1,9 +1,9 @@
 package larkspur.node;
 
-import java.util.function.IntSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;

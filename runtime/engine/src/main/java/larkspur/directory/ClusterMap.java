@@ -1,6 +1,5 @@
 package larkspur.directory;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
@@ -93,8 +93,8 @@ public final class ClusterMap {
     /** Those that have not {@linkplain #hasLeft left}. */
     int stayingNodes() {
         if (stayingNodes < 0) {
-            stayingNodes =
-                    (int) seats.stream().filter(seat -> !hasLeft(seat.getNode())).count();
+            stayingNodes = (int)
+                    seats.stream().filter(seat -> !hasLeft(seat.getNode())).count();
         }
         return stayingNodes;
     }
@@ -116,7 +116,8 @@ public final class ClusterMap {
     public List<Integer> askedShards() {
         int next = shardMap.count();
         return IntStream.range(
-                        next, splitting().getAsked() ? Math.max(next + 1, splitting().getAskedUntil()) : next)
+                        next,
+                        splitting().getAsked() ? Math.max(next + 1, splitting().getAskedUntil()) : next)
                 .boxed()
                 .toList();
     }

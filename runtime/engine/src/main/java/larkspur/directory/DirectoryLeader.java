@@ -1,9 +1,9 @@
 package larkspur.directory;
 
-import java.util.Comparator;
 import static larkspur.directory.RollCall.REVIEWS_PER_HEARTBEAT;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -188,9 +188,11 @@ final class DirectoryLeader implements Store.Leader {
                 .flatMap(heartbeat -> heartbeat.getReportsList().stream())
                 .sorted(Comparator.comparingInt(Heartbeat.Report::getShard))
                 .forEachOrdered(this::admitIfNext);
-        // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may begin.
+        // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may
+        // begin.
         ledger.put(clusterMap.splitting().toBuilder()
-                .setAsked(clusterMap.splitting().getAskedUntil() > clusterMap.shardMap().count())
+                .setAsked(clusterMap.splitting().getAskedUntil()
+                        > clusterMap.shardMap().count())
                 .clearWaitsFor()
                 .build());
         ledger.tellParents();
@@ -211,7 +213,8 @@ final class DirectoryLeader implements Store.Leader {
 
     private void reviewSplits() {
         lastHeartbeats.keySet().removeIf(node -> !roll.isPresent(node));
-        ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning, roll.reviews() < splitsAdvanceUntil));
+        ledger.put(
+                Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning, roll.reviews() < splitsAdvanceUntil));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */

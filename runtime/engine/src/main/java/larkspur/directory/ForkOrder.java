@@ -21,7 +21,8 @@ final class ForkOrder {
     /** The forks of all shards below this number have committed. It goes beyond the map only among the splits that are asked for now. */
     int forkedShards() {
         int mapped = clusterMap.shardMap().count();
-        return Math.clamp(heard, mapped, mapped + Math.max(0, clusterMap.askedShards().size() - 1));
+        return Math.clamp(
+                heard, mapped, mapped + Math.max(0, clusterMap.askedShards().size() - 1));
     }
 
     /** Takes a committed fork of one of this node's groups. All who wait are told, so that they see the queue move. */

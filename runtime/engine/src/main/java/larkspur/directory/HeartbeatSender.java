@@ -1,6 +1,5 @@
 package larkspur.directory;
 
-import larkspur.platform.Feature;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.NodeRecord;
 import larkspur.directory.v1.Stamp;
+import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import org.jspecify.annotations.Nullable;

@@ -79,9 +79,12 @@ final class Splits {
         Optional<String> hold = isInPlace(parentOf(map, next), heard)
                 ? firstOf(heard, Heartbeat::getHoldsSplits)
                 : Optional.of("all its replicas to be up and in place");
-        // Each split makes the backup lag for a moment. That holds up further ones, but not those that are getting ready.
+        // Each split makes the backup lag for a moment. That holds up further ones, but not those that are getting
+        // ready.
         int end = advancing
-                ? Math.min(map.shardMap().endOfDoubling(), hold.isEmpty() ? next + AT_ONCE : map.splitting().getAskedUntil())
+                ? Math.min(
+                        map.shardMap().endOfDoubling(),
+                        hold.isEmpty() ? next + AT_ONCE : map.splitting().getAskedUntil())
                 : hold.isEmpty() ? next + 1 : next;
         int until = next;
         Map<Integer, Integer> onNode = new HashMap<>();

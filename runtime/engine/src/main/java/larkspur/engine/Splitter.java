@@ -128,7 +128,10 @@ final class Splitter {
     }
 
     private boolean mayFork() {
-        return hasTurn() && fence.isOpen() && fence.holdsAll() && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight);
+        return hasTurn()
+                && fence.isOpen()
+                && fence.holdsAll()
+                && services.stream().noneMatch(ServiceRuntime::hasCallsInFlight);
     }
 
     private void stepAfter(Duration pause) {

@@ -1,12 +1,12 @@
 package larkspur.replication;
 
-import java.util.function.Consumer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;

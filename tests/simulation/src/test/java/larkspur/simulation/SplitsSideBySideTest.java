@@ -1,12 +1,12 @@
 package larkspur.simulation;
 
-import larkspur.replication.GroupId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import larkspur.load.v1.Exchange;
+import larkspur.replication.GroupId;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,11 @@ class SplitsSideBySideTest {
             while (shop.world.fleet.newestMap().askedShards().size() < 3) {
                 shop.sell(Duration.ofMillis(50));
             }
-            int dead = shop.world.fleet.newestMap().groupPlacement(new GroupId("orders", shardsOf(shop) - SHARDS + 1)).getTarget(0);
+            int dead = shop.world
+                    .fleet
+                    .newestMap()
+                    .groupPlacement(new GroupId("orders", shardsOf(shop) - SHARDS + 1))
+                    .getTarget(0);
             shop.world.fleet.cluster().kill(dead);
             shop.sell(5);
             shop.awaitRest();

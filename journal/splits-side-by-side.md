@@ -1,0 +1,28 @@
+# Splits side by side
+
+## The problem
+
+Shards split one at a time, each in about 1.25 s under load, so doubling the 192 shards of twelve machines took four minutes. A split spends that time in three waits: for its calls in flight to end,
+for the fork's checkpoint and two elections, and for the directory's next review.
+
+## Options
+
+Shards are numbered without a gap, and routing, the backup and a restore all rest on that.
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| Let any shard fork at any time | Every count of shards would become a set: in replies, cursors, the map and the restore. Not built |
+| Have all get ready, and then all fork at one word | A leader that dies after the word gives its split up, which leaves the gap all the same |
+| Get ready side by side, and fork once the map has the child before | Built first. The simulation's 24 splits took 1.7 s in place of 6.8. On real processes it gained nothing, since a fork's own syncs take most of 0.3 s there, and none in the simulation. It also held each shard's calls for eight such turns |
+| **Get ready side by side, and fork once the fork before has committed** | Chosen. A committed fork makes its child certain. Each replica that applies it tells those that wait (`ForkOrder`), so the checkpoints and elections overlap too |
+
+No rule of [the model](splitting.md#the-fences) changes. To each shard, waiting for its turn is like waiting for a slow call.
+
+- **A shard that is ready makes no calls.** So only one is asked at first, and more only while children keep arriving. One that sees no fork for 2 s gives up and calls again, as before.
+- **At most three are asked on any node,** since a node writes its checkpoints one after another, and a forking shard takes no orders.
+- **The directory still takes children in order.** One that is reported early is taken from the last heartbeats when its turn comes.
+- **The backup's check no longer waits for each predecessor's next segment,** but looks back through the splits itself. Its lag holds up the next splits, and not those that are ready.
+
+## What is left
+
+A shard that can't split still holds up all later ones.
