@@ -22,6 +22,7 @@ import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.KeySearch;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Order;
@@ -109,15 +110,19 @@ class ClientKeysTest {
         assertThat(bench.place("key").getId()).isNotEmpty().isNotEqualTo(order.getId());
     }
 
-    @Test
-    void anOrderThatLeavesEarlyKeepsItsKeyForAsLongAsAnyOther() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderThatLeavesEarlyKeepsItsKeyForAsLongAsAnyOther(boolean byTheEarlierRelease) {
         passMillis(1);
         Order order = finish("key");
         archive(order, RulesBench.KEY_WINDOW.multipliedBy(7));
+        if (byTheEarlierRelease) {
+            moveKeyIntoEpoch(order, RulesBench.KEY_WINDOW.multipliedBy(7));
+        }
         for (int window = 0; window < 7; window++) {
             passWindows(1);
             assertLeadsToArchive("key", order);
-            assertThat(rowsOf('f')).isOne();
+            assertThat(rowsOf('k') + rowsOf('f')).isOne();
         }
         passMillis(RulesBench.KEY_WINDOW.toMillis() - 1);
         assertLeadsToArchive("key", order);
@@ -127,10 +132,13 @@ class ClientKeysTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, true", "1, true", "1, false"})
-    void anOrderThatComesBackTakesItsKeyBack(int windowsAway, boolean hinted) {
+    @CsvSource({"0, true, true", "1, true, true", "1, true, false", "0, false, true", "1, false, true"})
+    void anOrderThatComesBackTakesItsKeyBack(int windowsAway, boolean byTheEarlierRelease, boolean hinted) {
         Order order = finish("key");
         Copy.Builder copy = archive(order).toBuilder();
+        if (byTheEarlierRelease) {
+            moveKeyIntoEpoch(order, Duration.ZERO);
+        }
         if (!hinted) {
             OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
             copy.setRow(row.toBuilder().clearKeyDigest().build().toByteString());
@@ -148,6 +156,51 @@ class ClientKeysTest {
         assertThat(bench.place("key").getId()).isEqualTo(order.getId());
         assertThat(ORDERS.get(bench.intake, keyOf(order)).getKeyDigest().size()).isEqualTo(14);
         assertThat(rowsOf('f')).isZero();
+    }
+
+    @Test
+    void anOrderThatLeavesInTimeDoesNotWriteItsKeyAgain() {
+        passWindows(1);
+        Order order = finish("key");
+        ByteString before = bench.intake.rows.get(keyRowOf(ORDERS.get(bench.intake, keyOf(order)), order));
+
+        Copy copy = archive(order);
+
+        assertThat(bench.intake.rows.get(keyRowOf(Bytes.decode(OrderRow.parser(), copy.getRow()), order)))
+                .isSameAs(before);
+    }
+
+    @Test
+    void anOrderThatLeavesLongAfterItsNeighboursKeepsItsKeyForAWindow() {
+        passWindows(1);
+        Order straggler = bench.place("straggler");
+        bench.payment.answer("declined");
+        archive(finish("neighbour"));
+        passWindows(4);
+        assertThat(rowsOf('k')).isOne();
+        bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis() - 1;
+
+        archive(straggler);
+
+        passMillis(1);
+        passMillis(RulesBench.KEY_WINDOW.toMillis() - 1);
+        assertLeadsToArchive("straggler", straggler);
+        passMillis(1);
+        assertThat(rowsOf('k')).isZero();
+    }
+
+    @Test
+    void aSweepFindsTheOldOrderOfACustomerBehindThousandsOfNewOnes() {
+        passWindows(1);
+        Order kept = finish("kept");
+        archive(finish("gone"));
+        passWindows(1);
+        IntStream.range(0, 2500).forEach(i -> finish("new" + i));
+
+        passWindows(1);
+
+        assertThat(rowsOf('k')).isEqualTo(2501);
+        assertThat(bench.place("kept").getId()).isEqualTo(kept.getId());
     }
 
     /** The manual states this limit: bounded records can't tell a forgotten key that has no date from a new one. */
@@ -537,6 +590,23 @@ class ClientKeysTest {
             ORDERS.put(
                     bench.intake, keyOf(order), row.toBuilder().clearKeyDigest().build());
         }
+    }
+
+    /** As releases 0.2.0 to 0.5.0 did when the order left. */
+    private void moveKeyIntoEpoch(Order order, Duration usualAge) {
+        ByteString name = keyRowOf(Bytes.decode(OrderRow.parser(), archived.get(keyOf(order)).getRow()), order);
+        KeyRow row = Bytes.decode(KeyRow.parser(), bench.intake.rows.remove(name));
+        bench.intake.rows.put(
+                Bytes.ofByte('f').concat(Bytes.of(EPOCH.get(bench.intake).getNumber())).concat(name.substring(1)),
+                row.toBuilder()
+                        .setMayExpire(true)
+                        .setDueElapsedMillis(row.getAcceptedElapsedMillis() + usualAge.toMillis())
+                        .build()
+                        .toByteString());
+    }
+
+    private static ByteString keyRowOf(OrderRow row, Order order) {
+        return Bytes.ofByte('k').concat(keyOf(order).substring(0, Short.BYTES)).concat(row.getKeyDigest());
     }
 
     private Order finish(String key) {

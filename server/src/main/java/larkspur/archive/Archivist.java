@@ -41,7 +41,7 @@ final class Archivist {
     /** A sweep reads every row that is not sealed, so this is about how often such an order is read before it goes. */
     private static final int SWEEPS_IN_AN_AGE = 3;
 
-    /** Each sweep adds a file to every slice, and rewrites the sealed files that it takes only a part of. */
+    /** Each sweep adds a file to every slice. At the normal load, a final run of sealed files holds a little less than this. */
     private static final Duration LONGEST_BETWEEN_SWEEPS = Duration.ofDays(1);
 
     /** A recovered shard withholds its lost orders until their search is found to be due. */
@@ -173,6 +173,9 @@ final class Archivist {
         ByteString next = ByteString.EMPTY;
         long beganNanos;
 
+        /** The time from this sweep's beginning to the next's, which is under a period if a run of sealed files falls due sooner. */
+        long untilNextNanos = Long.MAX_VALUE;
+
         @Nullable
         LostOrderSearch search;
 
@@ -205,7 +208,7 @@ final class Archivist {
         }
 
         boolean isDue() {
-            return !next.isEmpty() || !complete || loop.nanoTime() - beganNanos >= periodNanos();
+            return !next.isEmpty() || !complete || loop.nanoTime() - beganNanos >= Math.min(periodNanos(), untilNextNanos);
         }
 
         long periodNanos() {
@@ -241,6 +244,7 @@ final class Archivist {
             this.sweep = sweep;
             if (sweep.next.isEmpty()) {
                 sweep.beganNanos = loop.nanoTime();
+                sweep.untilNextNanos = Long.MAX_VALUE;
                 sweep.complete = true;
             }
         }
@@ -249,6 +253,9 @@ final class Archivist {
             Gather.Builder gather = Gather.newBuilder()
                     .setFrom(sweep.next)
                     .setAgeMillis(sweep.age().toMillis());
+            if (!intakes.isPressed(sweep.shard)) {
+                gather.setPeriodMillis(NANOSECONDS.toMillis(sweep.periodNanos()));
+            }
             if (!sweep.resumed) {
                 gather.setResumeWithinMillis(NANOSECONDS.toMillis(sweep.periodNanos()));
             }
@@ -261,6 +268,10 @@ final class Archivist {
                 Gathered gathered = result.getGathered();
                 sweep.resumed = true;
                 sweep.beganNanos -= MILLISECONDS.toNanos(gathered.getSweptAgoMillis());
+                if (gathered.hasNextSweepInMillis() && sweep.untilNextNanos == Long.MAX_VALUE) {
+                    sweep.untilNextNanos =
+                            loop.nanoTime() - sweep.beganNanos + MILLISECONDS.toNanos(gathered.getNextSweepInMillis());
+                }
                 if (!first.hasSlice()) {
                     first = gathered;
                 }

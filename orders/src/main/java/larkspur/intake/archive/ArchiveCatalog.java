@@ -83,6 +83,14 @@ final class ArchiveCatalog {
         }
     }
 
+    /** Keys last for this age and a window, also when their orders leave sooner. */
+    static void noteUsualAge(Transaction tx, long millis) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        if (!catalog.hasUsualAgeMillis() || catalog.getUsualAgeMillis() != millis) {
+            Tables.CATALOG.set(tx, catalog.toBuilder().setUsualAgeMillis(millis).build());
+        }
+    }
+
     static void noteChecked(Transaction tx, int home) {
         Catalog catalog = Tables.CATALOG.get(tx);
         if (home > catalog.getCheckedHome()) {

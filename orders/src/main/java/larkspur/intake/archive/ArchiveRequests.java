@@ -16,6 +16,7 @@ import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.orders.ScanSteps;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -39,9 +40,6 @@ public final class ArchiveRequests {
     private static final Duration CLOCK_ERROR = Duration.ofSeconds(10);
     private static final int MOST_ROWS = 512;
     private static final int MOST_BYTES = 256 << 10;
-
-    /** A scan also steps over rows that have been deleted, so it covers no more buckets than have had this many orders. */
-    private static final long MOST_EVER_STORED = 16_384;
 
     public Reply.Builder answer(Transaction tx, ArchiveRequest archiveRequest) {
         Reply.Builder reply = Reply.newBuilder();
@@ -107,12 +105,18 @@ public final class ArchiveRequests {
                 .setArchive(Tables.CATALOG.get(tx).getArchive())
                 .setErasures(ErasureQueue.mark(tx))
                 .setSlice(ArchiveCatalog.sliceOf(tx, from));
-        long buckets = Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), Backlogs.accepted(tx) + 1);
         ByteString end = OrderKeys.startOf(tx.range().end());
         ByteString to = Collections.min(
-                List.of(end, gathered.getSlice().getTo(), OrderKeys.startOf(new OrderRef(from).bucket() + buckets)),
+                List.of(end, gathered.getSlice().getTo(), ScanSteps.endOf(tx, from)),
                 Bytes::compare);
         gathered.setNext(to.equals(end) ? ByteString.EMPTY : to);
+
+        long dueMillis = tx.wallMillis() - request.getAgeMillis();
+        Horizon horizon = Horizon.of(tx.endsOfRuns(Tables.ORDERS), dueMillis, request.getPeriodMillis());
+        long ageMillis = tx.wallMillis() - horizon.throughMillis();
+        if (request.getPeriodMillis() > 0) {
+            gathered.setNextSweepInMillis(horizon.nextMillis() - dueMillis);
+        }
 
         var work = new Object() {
             int rows;
@@ -125,7 +129,7 @@ public final class ArchiveRequests {
                 return false;
             }
             OrderRef order = new OrderRef(key);
-            if (!StoredOrder.isAsOldAs(tx, order, row, request.getAgeMillis()) || !mayLeave(tx, key, row)) {
+            if (!StoredOrder.isAsOldAs(tx, order, row, ageMillis) || !mayLeave(tx, key, row)) {
                 return true;
             }
             if (isHalfErased(tx, order, row)) {
@@ -137,7 +141,7 @@ public final class ArchiveRequests {
             }
             return true;
         };
-        tx.readingBetween(Long.MIN_VALUE, latestDueMillis(tx, request), () -> {
+        tx.readingBetween(Long.MIN_VALUE, latestDueMillis(tx, horizon), () -> {
             tx.scan(Tables.ORDERS, from, to, visitor);
             return gathered;
         });
@@ -158,9 +162,9 @@ public final class ArchiveRequests {
     }
 
     /** Sealed files of later orders are not read. An order that a wrong clock has dated in the future is due by its key's age, whatever its time. */
-    private static long latestDueMillis(Transaction tx, Gather request) {
+    private static long latestDueMillis(Transaction tx, Horizon horizon) {
         boolean anyIsAhead = Stamps.millis(Backlogs.lastStamp(tx)) > tx.wallMillis() + CLOCK_ERROR.toMillis();
-        return anyIsAhead ? Long.MAX_VALUE : tx.wallMillis() - request.getAgeMillis();
+        return anyIsAhead ? Long.MAX_VALUE : horizon.throughMillis();
     }
 
     /** Whether it may read many old rows, which the loop must not wait for. */
@@ -190,9 +194,10 @@ public final class ArchiveRequests {
                 Tables.ORDERS.delete(tx, copy.getKey());
                 Provenance.noteReleased(tx, copy, shelved.getEdition());
                 ArchiveCatalog.noteStampLead(tx, row.getStampAheadMillis());
-                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row, shelved.getUsualAgeMillis());
+                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row);
             }
         }
+        ArchiveCatalog.noteUsualAge(tx, shelved.getUsualAgeMillis());
         if (shelved.hasNext()) {
             SweepPlace.note(tx, shelved.getNext());
         }

@@ -39,8 +39,10 @@ final class SweepPlace {
         if (Feature.ARCHIVE_BOOKMARKS.isOnAt(tx.clusterVersion())) {
             Catalog.Builder catalog =
                     Tables.CATALOG.get(tx).toBuilder().setSweepFrom(next).clearSweptElapsedMillis();
-            Tables.CATALOG.set(
-                    tx, (next.isEmpty() ? catalog.setSweptElapsedMillis(tx.elapsedMillis()) : catalog).build());
+            if (next.isEmpty()) {
+                catalog.setSweptElapsedMillis(tx.elapsedMillis()).setSweptThroughStamp(catalog.getNewestStamp());
+            }
+            Tables.CATALOG.set(tx, catalog.build());
         }
     }
 

@@ -17,13 +17,14 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.spi.Bytes;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' idempotency keys. A key never expires while its order is on the nodes. When the order leaves for the archive, the key
- * moves to the {@link KeyEpochs}.
+ * Clients' idempotency keys. A key never expires while its order is on the nodes. Once the order has left for the archive,
+ * {@link KeySweeps} deletes it in time.
  */
 public final class ClientKeys {
     private static final int DIGEST_BYTES = 14;
@@ -126,27 +127,29 @@ public final class ClientKeys {
         return order.substring(0, Short.BYTES).concat(digest);
     }
 
+    /** Both a key's name and an order's begin with the bucket, in which a stamp is unique. */
+    static ByteString bucketAndStamp(ByteString name, long stamp) {
+        return name.substring(0, Short.BYTES).concat(Bytes.of(stamp));
+    }
+
     /**
-     * Files the key of an order that is leaving the nodes. Its window starts once the order is of the usual age, so that neither a
-     * filling disk nor a clock that is ahead shortens it. The key may belong to a newer order by now, if this one came back late.
+     * For an order that is leaving the nodes. Its key stays as it is, unless the next {@link KeySweeps sweep} would take the order to have
+     * left already. The key may belong to a newer order by now, if this one came back late.
      */
-    public static void retire(Transaction tx, OrderRef order, OrderRow stored, long usualAgeMillis) {
+    public static void retire(Transaction tx, OrderRef order, OrderRow stored) {
+        if (order.stamp() > Tables.KEY_EPOCH.get(tx).getLeftThroughStamp()) {
+            return;
+        }
         ByteString name = nameOf(order.key(), stored.getKeyDigest());
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
-            Tables.CLIENT_KEYS.delete(tx, name);
-            long accepted = row.getAcceptedElapsedMillis() == 0 ? tx.elapsedMillis() : row.getAcceptedElapsedMillis();
-            KeyEpochs.add(
-                    tx,
-                    name,
-                    row.toBuilder()
-                            .setDueElapsedMillis(accepted + usualAgeMillis)
-                            .build());
+            Tables.CLIENT_KEYS.put(
+                    tx, name, row.toBuilder().setDueElapsedMillis(tx.elapsedMillis()).build());
         }
     }
 
     /**
-     * Takes back the key of an order that is returning from the archive, unless it has expired.
+     * Takes back the key of an order that is returning from the archive, if an earlier release has moved it into an epoch.
      *
      * @param archived the key's digest, of which earlier releases archived only the start, or nothing
      * @return the whole digest, or nothing if that is lost

@@ -53,6 +53,13 @@ public final class DatedKeys {
         return isDated(key) ? tx.readingBetween(millisOf(key), millisOf(key), lookUp) : lookUp.get();
     }
 
+    /** The same for a key of which only some version of its row is at hand. All have the same date, or none that is known. */
+    static Optional<KeyRow> lookUp(Transaction tx, KeyRow version, Supplier<Optional<KeyRow>> lookUp) {
+        return version.hasDateFromStampMillis()
+                ? tx.readingBetween(dateOf(version), dateOf(version), lookUp)
+                : lookUp.get();
+    }
+
     /** The latest date that the key can have. */
     static long dateOf(KeyRow row) {
         return switch (row.getDateCase()) {

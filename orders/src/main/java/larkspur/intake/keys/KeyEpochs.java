@@ -13,8 +13,9 @@ import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotency keys of archived orders. A key joins the current epoch, and a whole epoch is dropped at once, so a key lasts
- * between one and two windows more. The key of an order that left early is carried from epoch to epoch until the order is due. Epochs follow the store's elapsed time, which a stepped clock can't hurry.
+ * Divides the store's elapsed time, which a stepped clock can't hurry, into epochs of a key window. Each begins with a {@linkplain KeySweeps
+ * sweep}, so a key outlasts its order by one to two windows. Releases up to 0.5.0 moved an archived order's key into a table of the
+ * current epoch instead. Such keys are still found, and are dropped with their epoch, or carried into the next until they are due.
  */
 public final class KeyEpochs {
     /** Bounds one transaction's work. Only an order that was archived before 0.3.0, with no hint of its key, needs a long search. */
@@ -29,11 +30,6 @@ public final class KeyEpochs {
                 : Tables.EXPIRING_KEYS.get(tx, previous(tx).concat(name));
     }
 
-    static void add(Transaction tx, ByteString name, KeyRow row) {
-        Tables.EXPIRING_KEYS.put(
-                tx, current(tx).concat(name), row.toBuilder().setMayExpire(true).build());
-    }
-
     /** Removes a key, and returns it if it was there. */
     static @Nullable KeyRow take(Transaction tx, ByteString name) {
         KeyRow row = find(tx, name);
@@ -45,7 +41,8 @@ public final class KeyEpochs {
     /** Moves a key from the epoch that is dropped next into the current one. */
     static void carry(Transaction tx, ByteString name, KeyRow row) {
         Tables.EXPIRING_KEYS.delete(tx, previous(tx).concat(name));
-        add(tx, name, row);
+        Tables.EXPIRING_KEYS.put(
+                tx, current(tx).concat(name), row.toBuilder().setMayExpire(true).build());
     }
 
     /** Of the key with this stamp, among those whose names begin like this. */
@@ -75,29 +72,34 @@ public final class KeyEpochs {
                 tx, epoch, epoch.concat(from), (key, row) -> visitor.test(key.substring(epoch.size()), row));
     }
 
-    /** Takes the check of the previous epoch a step further, or drops that epoch if it is checked and its time has come. */
-    public static void expire(Transaction tx, Duration window) {
+    /**
+     * Takes this epoch's sweep or the check of the previous one a step further. Once both have ended, it begins the next epoch in time.
+     *
+     * @param hasTimeToSpare if not, a sweep goes slowly until it is late
+     */
+    public static void expire(Transaction tx, Duration window, boolean hasTimeToSpare) {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
-        if (epoch.getNumber() > 0 && !epoch.getChecked()) {
+        boolean isOver = tx.elapsedMillis() - epoch.getBeganElapsedMillis() >= window.toMillis();
+        if (epoch.hasSweep()) {
+            Tables.KEY_EPOCH.set(tx, KeySweeps.advance(tx, epoch, hasTimeToSpare || isOver).build());
+        } else if (epoch.getNumber() > 0 && !epoch.getChecked()) {
             Tables.KEY_EPOCH.set(tx, EpochCheck.advance(tx, epoch).build());
-        } else if (tx.elapsedMillis() - epoch.getBeganElapsedMillis() >= window.toMillis()) {
+        } else if (isOver) {
             if (epoch.getNumber() > 0) {
                 Tables.EXPIRING_KEYS.deleteAll(tx, previous(tx));
             }
-            Tables.KEY_EPOCH.set(
-                    tx,
-                    KeyEpoch.newBuilder()
-                            .setNumber(epoch.getNumber() + 1)
-                            .setBeganElapsedMillis(tx.elapsedMillis())
-                            .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
-                            .setNotesHours(epoch.getNotesHours())
-                            .setDroppedDate(Math.max(
-                                    droppedDate(tx),
-                                    epoch.hasDroppingDate()
-                                            ? epoch.getDroppingDate()
-                                            : DatedKeys.latestDateAt(epoch.getDroppingStamp())))
-                            .setDroppedAgeMillis(window.toMillis())
-                            .build());
+            KeyEpoch.Builder next = KeyEpoch.newBuilder()
+                    .setNumber(epoch.getNumber() + 1)
+                    .setBeganElapsedMillis(tx.elapsedMillis())
+                    .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
+                    .setNotesHours(epoch.getNotesHours())
+                    .setDroppedDate(Math.max(
+                            droppedDate(tx),
+                            epoch.hasDroppingDate()
+                                    ? epoch.getDroppingDate()
+                                    : DatedKeys.latestDateAt(epoch.getDroppingStamp())))
+                    .setDroppedAgeMillis(window.toMillis());
+            Tables.KEY_EPOCH.set(tx, KeySweeps.begin(tx, epoch, next).build());
         }
     }
 

@@ -35,7 +35,7 @@ final class OldKeys {
     static void seekOrderOf(Transaction tx, ByteString name, KeyRow key, KeyEpoch.Builder epoch) {
         Tables.SOUGHT_KEYS.put(
                 tx,
-                bucketAndStamp(name, key.getStamp()),
+                ClientKeys.bucketAndStamp(name, key.getStamp()),
                 SoughtKey.newBuilder().setRow(name).build());
         KeyEpochs.carry(tx, name, key);
         epoch.setSeeking(true);
@@ -51,7 +51,7 @@ final class OldKeys {
                 (key, row) -> orders.add(Map.entry(new OrderRef(key), row)) && orders.size() < EpochCheck.ROWS_A_STEP);
         for (Map.Entry<OrderRef, ByteString> order : orders) {
             OrderRef ref = order.getKey();
-            SoughtKey sought = Tables.SOUGHT_KEYS.get(tx, bucketAndStamp(ref.key(), ref.stamp()));
+            SoughtKey sought = Tables.SOUGHT_KEYS.get(tx, ClientKeys.bucketAndStamp(ref.key(), ref.stamp()));
             if (sought != null) {
                 ClientKeys.reinstate(tx, ref, order.getValue(), sought.getRow());
             }
@@ -66,8 +66,4 @@ final class OldKeys {
         return epoch.clearSeeking().setChecked(true);
     }
 
-    /** Both a key's name and an order's begin with the bucket, in which a stamp is unique. */
-    private static ByteString bucketAndStamp(ByteString name, long stamp) {
-        return name.substring(0, Short.BYTES).concat(Bytes.of(stamp));
-    }
 }

@@ -51,10 +51,10 @@ public final class Tables {
             .map(name -> new Cell<>(name, OutageClock.getDefaultInstance()))
             .toList();
 
-    /** The idempotency keys of the orders on the nodes. */
+    /** The idempotency keys of the orders on the nodes, and of those that have left lately. */
     public static final Table<KeyRow> CLIENT_KEYS = new Table<>('k', KeyRow.getDefaultInstance());
 
-    /** The idempotency keys of archived orders, by epoch. */
+    /** The idempotency keys of the orders that releases up to 0.5.0 archived, by epoch. */
     public static final Table<KeyRow> EXPIRING_KEYS = new Table<>('f', KeyRow.getDefaultInstance());
 
     public static final Cell<KeyEpoch> KEY_EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());

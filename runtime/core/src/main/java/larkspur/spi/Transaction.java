@@ -1,6 +1,8 @@
 package larkspur.spi;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.NavigableSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,6 +29,14 @@ public interface Transaction extends Rows {
      */
     default <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
         return reads.get();
+    }
+
+    /**
+     * The times at which this replica's runs of a {@link SealedTable.Listed} table end. Deleting the rows up to one of them empties whole
+     * files, while any other bound has files rewritten. It is only advice, and may differ between replicas.
+     */
+    default NavigableSet<Long> endsOfRuns(Table<?> table) {
+        return Collections.emptyNavigableSet();
     }
 
     /** The subject with this key. Those that come with an event or an answer need no such look-up. */

@@ -20,7 +20,12 @@ public interface Transactions {
         return work.test(Integer.MAX_VALUE);
     }
 
-    /** Like {@link #attempt}, for a piece that is tried again and again. If it would wait for the disk, it is dropped, and its rows are fetched meanwhile. */
+    /** False while the node is busy, as in a sale. Work that can wait should then go slowly. */
+    default boolean hasTimeToSpare() {
+        return true;
+    }
+
+    /** Like {@link #attempt}, for a piece that is tried again and again. If it would wait for the disk, it runs once its rows have been fetched, and calls do nothing meanwhile. */
     default void attemptIfCached(Consumer<Transaction> piece) {
         var _ = attempt(tx -> {
             piece.accept(tx);

@@ -10,12 +10,21 @@ import larkspur.platform.Loop;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
-/**
- * Runs the pieces of a service's own upkeep in its store.
- *
- * @param periodNanos since the last upkeep
- */
-record Pieces(ServiceStore store, long periodNanos) implements Transactions {
+/** Runs the pieces of a service's own upkeep in its store. */
+final class Pieces implements Transactions {
+    private final ServiceStore store;
+    private long periodNanos;
+    private boolean fetching;
+
+    Pieces(ServiceStore store) {
+        this.store = store;
+    }
+
+    /** Takes the time since the last upkeep. */
+    void begin(long nanos) {
+        periodNanos = nanos;
+    }
+
     @Override
     public Optional<Boolean> attempt(Predicate<Transaction> piece) {
         return store.attemptPiece(piece);
@@ -30,7 +39,34 @@ record Pieces(ServiceStore store, long periodNanos) implements Transactions {
     }
 
     @Override
+    public boolean hasTimeToSpare() {
+        return store.world().loop().load().headroom(LoadMonitor.Priority.UPKEEP) >= 1;
+    }
+
+    @Override
     public void attemptIfCached(Consumer<Transaction> piece) {
-        var _ = store.attemptWithoutWaiting(piece::accept, () -> {});
+        if (!fetching) {
+            attemptAfter(0, piece);
+        }
+    }
+
+    private void attemptAfter(int fetches, Consumer<Transaction> piece) {
+        if (fetches == ServiceStore.MOST_FETCHES) {
+            var _ = store.attempt(piece::accept);
+            return;
+        }
+        fetching = true;
+        RuntimeException failure = store.attemptWithoutWaiting(
+                tx -> {
+                    piece.accept(tx);
+                    fetching = false;
+                },
+                () -> {
+                    fetching = false;
+                    if (store.isCurrent() && store.backpressure().isFlowing()) {
+                        attemptAfter(fetches + 1, piece);
+                    }
+                });
+        fetching &= failure == null;
     }
 }

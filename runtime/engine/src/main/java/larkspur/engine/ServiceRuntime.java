@@ -64,6 +64,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             InheritedVerdicts inherited) {}
 
     final ServiceStore store;
+    private final Pieces pieces;
     final Outbox outbox;
     final Inbox inbox;
     private final @Nullable Dispatcher dispatcher;
@@ -87,6 +88,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             Setup setup) {
         Participant participant = setup.participant();
         this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
+        this.pieces = new Pieces(store);
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
         this.ledgers = participant.ledgers();
@@ -206,7 +208,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
 
     /** Returns whether it has more to do at once. */
     private boolean work() {
-        Pieces pieces = new Pieces(store, periodNanos);
+        pieces.begin(periodNanos);
         outbox.upkeep();
         if (store.backpressure().isFlowing()) {
             store.service().prune(pieces);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -140,6 +141,11 @@ final class LeaderStore implements Store {
     @Override
     public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
         return draft.readingWithin(new Span(firstMillis, lastMillis), reads);
+    }
+
+    @Override
+    public NavigableSet<Long> endsOfRuns(int table) {
+        return rows.database().endsOfRuns(table);
     }
 
     @Override

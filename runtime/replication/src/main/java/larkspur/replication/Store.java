@@ -1,6 +1,8 @@
 package larkspur.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -38,6 +40,11 @@ public interface Store {
     /** See {@link larkspur.spi.Transaction#readingBetween}. */
     default <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
         return reads.get();
+    }
+
+    /** See {@link larkspur.spi.Transaction#endsOfRuns}. A table is named by the first byte of its keys. */
+    default NavigableSet<Long> endsOfRuns(int table) {
+        return Collections.emptyNavigableSet();
     }
 
     /**

@@ -1,6 +1,8 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */
@@ -38,6 +40,11 @@ public interface Database extends AutoCloseable {
 
     /** From now on, reads may leave out the sealed rows of other times. */
     default void limitReads(Span span) {}
+
+    /** See {@link larkspur.spi.Transaction#endsOfRuns}. It does not block. */
+    default NavigableSet<Long> endsOfRuns(int table) {
+        return Collections.emptyNavigableSet();
+    }
 
     /** Starts a merge of all files, which drops every row that has been replaced or deleted. Sealed files lose only their deleted and erased rows. It does not block. */
     void mergeAll();

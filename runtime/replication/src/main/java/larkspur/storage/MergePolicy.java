@@ -33,14 +33,15 @@ final class MergePolicy {
      *
      * @param liveBytes what a merge of all of them would write
      */
-    static int due(List<SortedFile> files, long liveBytes, long roomBytes, boolean shortOfDisk) {
-        return isWasteful(files, shortOfDisk) && liveBytes < roomBytes ? files.size() : dueBySize(files, roomBytes);
+    static int due(List<SortedFile> files, SealedRuns sealed, long liveBytes, long roomBytes, boolean shortOfDisk) {
+        return isWasteful(files, sealed, shortOfDisk) && liveBytes < roomBytes ? files.size() : dueBySize(files, roomBytes);
     }
 
     /** Whether enough of a store is dead to merge all of it. */
-    static boolean isWasteful(List<SortedFile> files, boolean shortOfDisk) {
+    static boolean isWasteful(List<SortedFile> files, SealedRuns sealed, boolean shortOfDisk) {
         long rows = sum(files, file -> file.rows);
-        long deadRows = sum(files, file -> file.replacingRows + file.hiddenRows);
+        long overSealed = shortOfDisk ? 0 : sum(files, file -> rowsOverSealed(file, sealed));
+        long deadRows = sum(files, file -> file.replacingRows + file.hiddenRows) - overSealed;
         long bytes = sum(files, file -> file.sizeBytes);
         long deadBytes = sum(files, file -> file.deadBytes);
         // Dead rows slow scans down, and dead bytes fill the disk. Only a merge that reaches the oldest file drops
@@ -49,7 +50,20 @@ final class MergePolicy {
                 ? Math.min(ENOUGH_BYTES_WHEN_SHORT, bytes / FOR_A_DEAD_BYTE_WHEN_SHORT)
                 : bytes / FOR_A_DEAD_ONE;
         return deadRows >= Math.max(FEWEST_DEAD_ROWS, rows / FOR_A_DEAD_ONE)
+                || overSealed >= Math.max(FEWEST_DEAD_ROWS, (rows + sealed.rows) / FOR_A_DEAD_ONE)
                 || deadBytes >= Math.max(FEWEST_DEAD_BYTES, enoughBytes);
+    }
+
+    /**
+     * The least number of a file's deletes and overwrites that are in tables with sealed runs. They can wait for the next cut, since a
+     * merge that came sooner would rewrite all of the replica's own files to free a small part of the sealed ones.
+     */
+    private static long rowsOverSealed(SortedFile file, SealedRuns sealed) {
+        long others = 0;
+        for (Section section : file.sections) {
+            others += sealed.of(section.table).isEmpty() ? section.place.rows() : 0;
+        }
+        return Math.max(0, file.replacingRows - others);
     }
 
     /** Dead bytes are estimated, so this may even be negative. */

@@ -99,7 +99,7 @@ final class Merger {
     /** It does not touch the disk. */
     void consider() {
         List<SortedFile> all = files.files();
-        if (!hasMergedAll() || !nextSeal().inputs.isEmpty() || MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
+        if (!hasMergedAll() || !nextSeal().inputs.isEmpty() || MergePolicy.due(all, files.sealed(), 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
         if (all.size() >= FILES_FOR_RELIEF) {
@@ -149,7 +149,7 @@ final class Merger {
         if (failure != null || bytes >= spareBytes) {
             return MergeRoom.NONE;
         }
-        return new MergeRoom(MergePolicy.isWasteful(all, shortOfDisk) ? bytes : 0, bytes);
+        return new MergeRoom(MergePolicy.isWasteful(all, files.sealed(), shortOfDisk) ? bytes : 0, bytes);
     }
 
     private long liveBytes(List<SortedFile> all) {
@@ -189,8 +189,8 @@ final class Merger {
         boolean shortOfDisk = merges.isShortWith(0);
         int count = !hasMergedAll() && liveBytes(all) < files.spareBytes()
                 ? all.size()
-                : MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
-        if (count < MergePolicy.due(all, 0, Long.MAX_VALUE, shortOfDisk)) {
+                : MergePolicy.due(all, files.sealed(), liveBytes(all), files.spareBytes(), shortOfDisk);
+        if (count < MergePolicy.due(all, files.sealed(), 0, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");
         }
         return all.subList(0, count);

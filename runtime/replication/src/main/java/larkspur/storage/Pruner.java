@@ -89,7 +89,8 @@ final class Pruner {
 
         void remove(Key key) {
             passFilesBefore(run.numberOf(key, key.head()));
-            if (reads.find(List.of(run), key, block, true)) {
+            // A look-up decompresses a block. Once the file must be rewritten, a key that it lacks does no harm.
+            if (!unwanted.isEmpty() || reads.find(List.of(run), key, block, true)) {
                 unwanted.add(key);
             }
         }

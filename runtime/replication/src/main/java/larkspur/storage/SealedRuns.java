@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +33,7 @@ final class SealedRuns {
 
     final Set<String> names;
     final long sizeBytes;
+    final long rows;
     /** Of the runs that are not final. */
     final long ungatheredBytes;
 
@@ -40,6 +43,7 @@ final class SealedRuns {
         this.all = List.copyOf(all);
         this.names = files().map(SealedFile::name).collect(Collectors.toUnmodifiableSet());
         this.sizeBytes = all.stream().mapToLong(SealedRun::sizeBytes).sum();
+        this.rows = files().mapToLong(file -> file.summary.rows()).sum();
         this.ungatheredBytes =
                 ungathered().stream().mapToLong(SealedRun::sizeBytes).sum();
         this.byTable = IntStream.range(0, Key.TABLES)
@@ -123,6 +127,24 @@ final class SealedRuns {
     /** They are newer than all final runs of their tables. */
     List<SealedRun> ungathered() {
         return all.stream().filter(run -> !run.isFinal).toList();
+    }
+
+    /** The latest time in the table's final runs. */
+    long endOfFinalRuns(int table) {
+        return of(table).stream()
+                .filter(run -> run.isFinal)
+                .mapToLong(run -> run.times.lastMillis())
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /** See {@link Database#endsOfRuns}. A run of late rows ends no later than an older one, and so adds none. */
+    NavigableSet<Long> endsOfRuns(int table) {
+        NavigableSet<Long> ends = new TreeSet<>();
+        for (SealedRun run : of(table).reversed()) {
+            ends.add(Math.max(run.times.lastMillis(), ends.isEmpty() ? Long.MIN_VALUE : ends.last()));
+        }
+        return ends;
     }
 
     /** Those of the files that the range reaches. */

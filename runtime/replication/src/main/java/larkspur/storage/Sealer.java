@@ -5,7 +5,11 @@ import java.util.List;
 import larkspur.spi.SealedTable;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the finished rows out of a merge that ends at a cut, and writes a run for each of their tables. */
+/**
+ * Takes the finished rows out of a merge that ends at a cut, and writes a run for each of their tables. A gathering gives a listed table's
+ * late rows, whose times belong to earlier final runs, a run of their own. Otherwise nearly every file would hold one, and would be
+ * rewritten when that row leaves, days before its neighbours.
+ */
 final class Sealer implements AutoCloseable {
     private final FileSet set;
     private final Sealing sealing;
@@ -13,9 +17,12 @@ final class Sealer implements AutoCloseable {
     /** The runs whose rows the merge must read too. The new runs replace them. */
     final List<SealedRun> taken;
 
+    /** Two for each table, of which the second takes its late rows. */
     private final List<RunWriter> writers = new ArrayList<>();
     private int table = -1;
     private @Nullable SealedTable rules;
+    /** Rows of the current table are late up to this time. */
+    private long lateThroughMillis;
 
     Sealer(FileSet set, Sealing sealing, Cut cut) {
         this.set = set;
@@ -31,13 +38,16 @@ final class Sealer implements AutoCloseable {
             rules = sealing.tables().get(table);
             if (rules != null) {
                 writers.add(new RunWriter(set, rules, sealing.fileBytes()));
+                writers.add(new RunWriter(set, rules, sealing.fileBytes()));
+                lateThroughMillis = gathers ? set.sealed().endOfFinalRuns(table) : Long.MIN_VALUE;
             }
         }
         SealedTable.Facts facts = rules == null ? null : rules.examine(row.keyInTable(), row.value());
         if (facts == null || !facts.finished()) {
             return false;
         }
-        writers.getLast().add(row, facts);
+        boolean late = rules instanceof SealedTable.Listed && facts.latestMillis() <= lateThroughMillis;
+        writers.get(writers.size() - (late ? 1 : 2)).add(row, facts);
         return true;
     }
 

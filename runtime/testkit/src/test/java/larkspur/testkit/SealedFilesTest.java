@@ -117,6 +117,46 @@ class SealedFilesTest {
     }
 
     @Test
+    void theRowsOfAFinalRunLeaveWithoutALaterRunBeingRewrittenForItsLateChanges() {
+        try (DiaryStore store = aged(1)) {
+            long endMillis = store.minute * Diary.MINUTE;
+            for (int writer = 0; writer < DiaryStore.WRITERS; writer++) {
+                store.put(Diary.entry(writer, 105), Diary.row(Diary.FINISHED, 0, new byte[0]));
+            }
+            store.live(random, 20, Cut.GATHER);
+            assertThat(store.rows.database().endsOfRuns(Diary.ENTRIES))
+                    .containsExactly(endMillis, store.minute * Diary.MINUTE);
+            List<String> before = sealedNames(disk);
+
+            List.copyOf(store.expected.keySet()).stream()
+                    .filter(key -> key.byteAt(0) == Diary.ENTRIES && Diary.millisOfEntry(key) <= endMillis)
+                    .forEach(store::delete);
+            store.commit();
+            store.rows.checkpointNow();
+            store.rows.database().mergeAll();
+
+            assertThat(sealedNames(disk)).isSubsetOf(before).hasSizeLessThan(before.size());
+            store.checkAllRows();
+        }
+    }
+
+    @Test
+    void deletesOfASmallPartOfTheSealedRowsWaitForTheNextCut() {
+        try (DiaryStore store = aged(8)) {
+            List<String> before = sealedNames(disk);
+
+            store.expected.keySet().stream().limit(300).toList().forEach(store::delete);
+            store.commit();
+            store.rows.checkpointNow();
+
+            assertThat(sealedNames(disk)).isEqualTo(before);
+            store.cut(Cut.SEAL);
+            assertThat(sealedNames(disk)).isNotEqualTo(before);
+            store.checkAllRows();
+        }
+    }
+
+    @Test
     void aDeletedRangeDropsItsFilesUnread() {
         try (DiaryStore store = aged(3)) {
             long usedBytes = disk.usedBytes();

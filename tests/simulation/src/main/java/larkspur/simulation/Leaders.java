@@ -27,6 +27,7 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.StoredFence;
 import larkspur.events.OrderRef;
+import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.KeyRow;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
@@ -296,30 +297,38 @@ final class Leaders {
         return rows;
     }
 
-    /** How the keys that are kept from expiring differ from the orders on the nodes. */
-    record Keys(int withoutAnOrder, Collection<String> ordersWithoutOne) {}
+    /**
+     * How the keys differ from the orders on the nodes.
+     *
+     * @param withoutAnOrder the ids that keys name, and that neither are on the nodes nor can be in the archive
+     * @param leftBehind the ids of other keys whose orders are not on the nodes. The sweeps of keys reach these
+     */
+    record Keys(List<String> withoutAnOrder, List<String> leftBehind, Collection<String> ordersWithoutOne) {}
 
     Keys keys() {
-        int withoutAnOrder = 0;
-        List<String> ordersWithoutOne = new ArrayList<>();
+        Keys keys = new Keys(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (int shard = 0, count = shards(); shard < count; shard++) {
             Term term = Objects.requireNonNull(newest.get(plan.groupOf("intake", shard)));
-            List<Long> keys = new ArrayList<>();
-            List<OrderRef> orders = new ArrayList<>();
-            scan(
-                    term,
-                    "intake",
-                    'k',
-                    (_, row) -> keys.add(Bytes.decode(KeyRow.parser(), row).getStamp()));
-            scan(term, "intake", 'o', (key, _) -> orders.add(new OrderRef(key.substring(1))));
-            Map<Long, Long> named = keys.stream().collect(groupingBy(stamp -> stamp, HashMap::new, counting()));
-            orders.stream()
-                    .filter(order -> named.merge(order.stamp(), -1L, Long::sum) < 0)
-                    .forEach(order -> ordersWithoutOne.add(order.id()));
-            withoutAnOrder +=
-                    (int) named.values().stream().filter(left -> left > 0).count();
+            List<Catalog> catalog = new ArrayList<>();
+            scan(term, "intake", 'c', (_, row) -> catalog.add(Bytes.decode(Catalog.parser(), row)));
+            List<String> named = new ArrayList<>();
+            scan(term, "intake", 'k', (key, row) -> named.add(idOf(key.substring(1), row)));
+            scan(term, "intake", 'o', (key, _) -> {
+                String id = new OrderRef(key.substring(1)).id();
+                return named.remove(id) || keys.ordersWithoutOne.add(id);
+            });
+            for (String id : named) {
+                boolean isSwept = catalog.stream()
+                        .anyMatch(row -> row.hasUsualAgeMillis() && OrderRef.stampOf(id) <= row.getNewestStamp());
+                (isSwept ? keys.leftBehind : keys.withoutAnOrder).add(id);
+            }
         }
-        return new Keys(withoutAnOrder, ordersWithoutOne);
+        return keys;
+    }
+
+    private static String idOf(ByteString name, ByteString keyRow) {
+        long stamp = Bytes.decode(KeyRow.parser(), keyRow).getStamp();
+        return new OrderRef(name.substring(0, Short.BYTES).concat(Bytes.of(~stamp))).id();
     }
 
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */

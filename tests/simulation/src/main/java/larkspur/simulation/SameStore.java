@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import com.google.protobuf.ByteString;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -35,6 +36,11 @@ class SameStore implements Store {
     @Override
     public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
         return inner.readingBetween(firstMillis, lastMillis, reads);
+    }
+
+    @Override
+    public NavigableSet<Long> endsOfRuns(int table) {
+        return inner.endsOfRuns(table);
     }
 
     @Override

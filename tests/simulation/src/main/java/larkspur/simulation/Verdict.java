@@ -72,10 +72,9 @@ final class Verdict {
                 .findFirst()
                 .ifPresent(call -> failures.add(call.getKey() + " asked the warehouse to ship before the capture"));
         checkCrowding(kept);
-        checkKeys(ordersIn(audit) - ordersIn(kept.audit()));
+        checkKeys(audit, ordersIn(audit) - ordersIn(kept.audit()));
         world.lookUps.judge(calls).ifPresent(failures::add);
         checkErasedRows(history, audit);
-        SealedCopies.count(world.fleet, world.story);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
     }
@@ -152,11 +151,14 @@ final class Verdict {
     }
 
     /** @param displaced how many orders have lost their key to another, and so are not in the evidence */
-    private void checkKeys(long displaced) {
+    private void checkKeys(List<Exchange> audit, long displaced) {
         Leaders.Keys keys = world.fleet.leaders().keys();
-        if (keys.withoutAnOrder() > 0
+        Set<String> listed = new HashSet<>();
+        audit.forEach(page -> page.getOrdersList().forEach(order -> listed.add(order.getId())));
+        if (!keys.withoutAnOrder().isEmpty()
+                || !listed.containsAll(keys.leftBehind())
                 || (!world.objectStores.isInUse() && keys.ordersWithoutOne().size() != displaced)) {
-            failures.add("The keys that never expire are not those of the orders on the nodes: " + keys);
+            failures.add("The keys are not those of the orders on the nodes and in the archive: " + keys);
         }
     }
 

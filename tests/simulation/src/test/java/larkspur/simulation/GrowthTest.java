@@ -25,7 +25,8 @@ class GrowthTest {
 
     private static final char ORDERS = 'o';
     private static final char KEYS = 'k';
-    private static final char ARCHIVED_ORDERS_KEYS = 'f';
+    /** Only earlier releases write these. */
+    private static final char KEYS_IN_EPOCHS = 'f';
     /** The archive's slices, which stand for a dozen orders each here, and for half a million on a real node. */
     private static final char SLICES = 'x';
     /** Which batches took whose orders. It grows with customers, up to a bound, and with batches, which have a few orders each here. */
@@ -62,7 +63,7 @@ class GrowthTest {
 
             int accepted = (int) shop.backlog("accepted");
             early.putAll(Map.of(ORDERS, accepted, KEYS, accepted));
-            assertThat(rowsAtRest(shop)).isEqualTo(early).doesNotContainKey(ARCHIVED_ORDERS_KEYS);
+            assertThat(rowsAtRest(shop)).isEqualTo(early).doesNotContainKey(KEYS_IN_EPOCHS);
             assertSameOrder(shop, oldest);
         });
     }
@@ -80,10 +81,10 @@ class GrowthTest {
                 // Until a second before the burst's first key may expire, and then its last.
                 shop.idle(ARCHIVE_AFTER_SECONDS + WINDOW_SECONDS - BURST_SECONDS - 1);
                 Map<Character, Integer> rows = shop.world.fleet.leaders().rows();
-                assertThat(rows).doesNotContainKeys(ORDERS, KEYS);
+                assertThat(rows).doesNotContainKeys(ORDERS, KEYS_IN_EPOCHS);
                 // A shopper who gives up at once may leave no order.
                 int placed = (int) (shop.backlog("accepted") - before);
-                assertThat(rows.get(ARCHIVED_ORDERS_KEYS)).isBetween(placed, 2 * KEYS_A_BURST);
+                assertThat(rows.get(KEYS)).isBetween(placed, 2 * KEYS_A_BURST);
                 shop.idle(BURST_SECONDS);
                 assertSameOrder(shop, recent);
             }
@@ -94,7 +95,7 @@ class GrowthTest {
             assertThat((long) late.get(PROVENANCE))
                     .isLessThanOrEqualTo(
                             shop.world.plan.shards() + shop.backlog("accepted") + ROWS_A_BATCH * batches(shop));
-            assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, ARCHIVED_ORDERS_KEYS);
+            assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, KEYS_IN_EPOCHS);
             assertThat(shop.read(List.of(oldest)).getFirst().getCharge()).isEqualTo("charged");
         });
     }
@@ -113,12 +114,12 @@ class GrowthTest {
                         seconds++) {
                     shop.idle(1);
                 }
-                assertThat(shop.world.fleet.leaders().rows()).doesNotContainKeys(ORDERS, KEYS);
-                assertThat(shop.world.fleet.leaders().rows().getOrDefault(ARCHIVED_ORDERS_KEYS, 0))
+                assertThat(shop.world.fleet.leaders().rows()).doesNotContainKeys(ORDERS, KEYS_IN_EPOCHS);
+                assertThat(shop.world.fleet.leaders().rows().getOrDefault(KEYS, 0))
                         .isLessThanOrEqualTo(2 * KEYS_A_BURST);
             }
             shop.idle(2 * WINDOW_SECONDS + 1);
-            assertThat(shop.world.fleet.leaders().rows()).doesNotContainKey(ARCHIVED_ORDERS_KEYS);
+            assertThat(shop.world.fleet.leaders().rows()).doesNotContainKeys(KEYS, KEYS_IN_EPOCHS);
         });
     }
 

@@ -50,9 +50,6 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** An allowance for the question, the watch and the timer of a request that waits for a change. */
     private static final int WAIT_BYTES = 768;
 
-    /** How many blocks a request may fetch in the background before it reads on the loop. A page of orders needs one or two from each of a dozen files. */
-    private static final int MOST_FETCHES = 128;
-
     /** How long a request may wait for its follow-up, or for room to write. It is shorter than {@link Requests#PATIENCE}. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -198,7 +195,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         /** Requests about a whole shard read on the loop, since they are rare and may need very many blocks. */
         private @Nullable RuntimeException attempt() {
-            return fetches < MOST_FETCHES && (!reader.isEmpty() || service.fetchesRows(request))
+            return fetches < ServiceStore.MOST_FETCHES && (!reader.isEmpty() || service.fetchesRows(request))
                     ? store.attemptWithoutWaiting(this::answer, this::retry)
                     : store.attempt(this::answer);
         }

@@ -1,6 +1,7 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
+import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +157,11 @@ public final class OpenTransaction implements Transaction {
     @Override
     public <T> T readingBetween(long firstMillis, long lastMillis, Supplier<T> reads) {
         return store.readingBetween(firstMillis, lastMillis, reads);
+    }
+
+    @Override
+    public NavigableSet<Long> endsOfRuns(Table<?> table) {
+        return store.endsOfRuns(table);
     }
 
     @Override
