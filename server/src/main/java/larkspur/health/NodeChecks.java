@@ -15,6 +15,12 @@ public final class NodeChecks {
     static void judge(NodeReport report, Findings findings) {
         judgeReadiness(report, findings);
         report.getReplicasList().forEach(replica -> judgeReplica(replica, findings));
+        if (report.getDamagedSealedBytes() > 0) {
+            findings.raise(Alarm.REPLICA_DAMAGED, "Damaged sealed files of {count} MiB wait for a peer's copy.")
+                    .setSubject("sealed")
+                    .setCount(Math.ceilDiv(report.getDamagedSealedBytes(), 1 << 20))
+                    .setDetail("Only requests that need them get 503. The node's log names them. Stop no other node.");
+        }
         report.getGatesList().forEach(gate -> judgeGate(gate, findings));
         judgeBackup(report.getBackup(), findings);
         if (!report.getArchiveTrouble().isEmpty()) {

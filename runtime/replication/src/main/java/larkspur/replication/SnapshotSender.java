@@ -161,7 +161,7 @@ final class SnapshotSender {
                         return () -> {
                             exports.remove(reader);
                             deleteFiles(reader);
-                            reader.replica.loseRows(damage, lineage);
+                            reader.replica.noteDamage(damage, lineage);
                         };
                     }
                 },

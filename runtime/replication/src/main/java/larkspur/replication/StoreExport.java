@@ -1,11 +1,14 @@
 package larkspur.replication;
 
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.platform.Disk;
+import larkspur.storage.Corruption;
 import larkspur.storage.Database;
 import larkspur.storage.DiskFull;
+import larkspur.storage.FileRepairs;
 import larkspur.storage.SealedName;
 
 /**
@@ -21,6 +24,7 @@ public final class StoreExport implements AutoCloseable {
     private final String folder;
     private final AtomicBoolean used = new AtomicBoolean(true);
     private volatile boolean closed;
+    private volatile Optional<FileRepairs> repairs = Optional.empty();
     private long usedNanos;
 
     StoreExport(Machine machine) {
@@ -36,6 +40,7 @@ public final class StoreExport implements AutoCloseable {
     boolean link(Database database) {
         try {
             database.export(folder);
+            repairs = database.repairs();
             return true;
         } catch (DiskFull _) {
             close();
@@ -52,16 +57,25 @@ public final class StoreExport implements AutoCloseable {
             try (Disk.File file = disk.open(folder + "/" + name)) {
                 sizes.put(name, file.size());
             }
+            // A file is checked before its first byte is read, and an empty one has none.
+            if (SealedName.is(name) && sizes.get(name) == 0) {
+                verifySealed(name);
+            }
         }
         // A deletion meanwhile would have left files out.
         use();
         return sizes;
     }
 
-    /** The same for one sealed file. */
+    /** The same for one sealed file, which is then mended for the next copy. */
     public synchronized void verifySealed(String name) {
         use();
-        SealedName.verify(disk, folder, name);
+        try {
+            SealedName.verify(disk, folder, name);
+        } catch (Corruption damage) {
+            repairs.ifPresent(ofRows -> ofRows.take(damage));
+            throw damage;
+        }
     }
 
     public synchronized byte[] read(String name, long offset, int length) {

@@ -60,7 +60,7 @@ final class Upkeep {
         long lineage = replica.lineage();
         host.rowsWorker.call(() -> step(rows.database()), step -> {
             reading = false;
-            step.damage.ifPresent(damage -> replica.loseRows(damage, lineage));
+            step.damage.ifPresent(damage -> replica.noteDamage(damage, lineage));
             if (step.last) {
                 unscrubbed.remove();
             }

@@ -33,6 +33,11 @@ public final class AbsentFiles {
                 .min(Comparator.comparing(Wanted::urgency));
     }
 
+    /** Of the files that are there but damaged, which {@link FileRepairs} see to. It does not block. */
+    public long damagedBytes() {
+        return databases.stream().mapToLong(files -> files.repairs.sizeBytes()).sum();
+    }
+
     /** It does not block. */
     public long sizeBytes() {
         return databases.stream().mapToLong(files -> files.absent.sizeBytes()).sum();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
@@ -32,9 +33,21 @@ public final class AbsentList {
     private final Map<String, Entry> absent = new LinkedHashMap<>();
 
     private final Set<String> awaited = new LinkedHashSet<>();
+    private final Consumer<Corruption> onMissing;
     private ByteString source = ByteString.EMPTY;
     private long sizeBytes;
     private boolean isRead;
+
+    AbsentList() {
+        this(missing -> {
+            throw missing;
+        });
+    }
+
+    /** @param onMissing hears of each file that is missing and may not be absent */
+    AbsentList(Consumer<Corruption> onMissing) {
+        this.onMissing = onMissing;
+    }
 
     /** Lets a folder, which must not be open, open without these files. It is durable on return. */
     public static void write(Disk disk, String folder, FilesElsewhere files) {
@@ -59,7 +72,7 @@ public final class AbsentList {
                 for (SealedFile file : run.files) {
                     ByteString place = places.get(file.name());
                     if (!present.contains(file.name()) && place == null) {
-                        throw new Corruption("The sealed file " + folder + "/" + file.name() + " is missing");
+                        onMissing.accept(SealedName.missing(folder, file.name()));
                     } else if (place != null && !present.contains(file.name()) && !has(file.name())) {
                         absent.put(file.name(), new Entry(file.summary.sizeBytes(), run.listed, place));
                         sizeBytes += file.summary.sizeBytes();

@@ -2,7 +2,9 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */
@@ -57,9 +59,14 @@ public interface Database extends AutoCloseable {
         return 0;
     }
 
-    /** Whether it has {@link AbsentFiles}. Its exports then lack them too. It does not block. */
+    /** Whether it has {@link AbsentFiles}, or files that wait for {@link FileRepairs}. Its exports are then not whole either. It does not block. */
     default boolean lacksFiles() {
         return false;
+    }
+
+    /** Empty if it has no sealed files by its nature. */
+    default Optional<FileRepairs> repairs() {
+        return Optional.empty();
     }
 
     /** Starts a merge that had to be put off, if it can be done now. It does not block, and throws if a merge has left its files in doubt. */
@@ -94,6 +101,14 @@ public interface Database extends AutoCloseable {
 
         /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
         Position lastCheckpoint(String folder);
+
+        /**
+         * If a few sealed files are missing from a folder that is not open, puts empty ones in their place. The folder then opens, with
+         * damage that {@link FileRepairs} can mend. Returns what is missing.
+         */
+        default List<Corruption> standInForMissingFiles(String folder) {
+            return List.of();
+        }
 
         default AbsentFiles absentFiles() {
             return new AbsentFiles();

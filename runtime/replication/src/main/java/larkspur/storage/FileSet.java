@@ -24,6 +24,7 @@ final class FileSet implements AutoCloseable {
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
     final AbsentList absent = new AbsentList();
+    final FileRepairs repairs = new FileRepairs(this);
 
     private volatile List<SortedFile> files;
     private volatile SealedRuns sealed;
@@ -343,6 +344,13 @@ final class FileSet implements AutoCloseable {
     }
 
     synchronized void export(String target) {
+        Set<String> present = Set.copyOf(disk.list(folder));
+        // Whoever passes the empty file on finds that it is damaged. Without it the link would fail, and that stops the node.
+        sealed.names.stream()
+                .filter(name -> !present.contains(name) && !absent.has(name))
+                .sorted()
+                .filter(name -> repairs.take(SealedName.missing(folder, name)))
+                .forEach(name -> disk.open(folder + "/" + name).close());
         disk.linkAll(
                 folder,
                 target,

@@ -163,7 +163,10 @@ final class Merger {
         Job seal = nextSeal();
         long sealBytes = MergePolicy.sum(seal.inputs, file -> file.sizeBytes)
                 + (seal.cut == Cut.GATHER ? files.sealed().ungatheredBytes : 0);
-        if (seal.inputs.isEmpty() || sealBytes >= files.spareBytes()) {
+        // Each try would write most of a day's rows before it met the damage.
+        boolean awaitsRepair = seal.cut == Cut.GATHER
+                && files.repairs.names().stream().anyMatch(files.sealed()::isUngathered);
+        if (seal.inputs.isEmpty() || sealBytes >= files.spareBytes() || awaitsRepair) {
             return Job.merge(usualInputs());
         }
         List<SortedFile> instead = sealHasFailed ? usualInputs() : List.of();
@@ -306,7 +309,7 @@ final class Merger {
                 warnOnce(String.valueOf(absent.getMessage()));
                 return false;
             } catch (StorageFailure unwritten) {
-                if (unwritten instanceof Corruption || files.isInDoubt()) {
+                if (files.isInDoubt() || (unwritten instanceof Corruption damage && !files.repairs.take(damage))) {
                     throw unwritten;
                 }
                 if (whole) {

@@ -70,6 +70,11 @@ final class Scrub {
                 offset = content.readBytes();
             }
             return true;
+        } catch (Corruption damage) {
+            if (!files.repairs.take(damage)) {
+                throw damage;
+            }
+            return true;
         } finally {
             files.release();
         }

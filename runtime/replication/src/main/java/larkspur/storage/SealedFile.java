@@ -4,6 +4,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import larkspur.platform.Disk;
 import larkspur.platform.FileAbsent;
@@ -60,6 +62,7 @@ final class SealedFile {
     /** What an opening in the background met. The read that asked for it throws this, and the next tries again. */
     private volatile @Nullable StorageFailure failure;
 
+    private final List<SortedFile> replaced = new ArrayList<>(0);
     private volatile boolean used;
     private boolean retired;
 
@@ -132,9 +135,27 @@ final class SealedFile {
         return idle;
     }
 
+    /** Moves a sound copy to its name. No opening may come in between, since that would make an empty file there. */
+    synchronized void replaceWith(String path) {
+        disk.delete(folder + "/" + summary.name);
+        disk.rename(path, folder + "/" + summary.name);
+    }
+
+    /** Later reads open it again. A merge may still be reading what is open now, so that stays open until the file is retired. */
+    synchronized void openAnew() {
+        SortedFile file = opened;
+        if (file != null) {
+            replaced.add(file);
+        }
+        opened = null;
+        failure = null;
+    }
+
     /** Closes it for good. No reader may be left. */
     synchronized void retire() {
         retired = true;
+        replaced.forEach(SortedFile::close);
+        replaced.clear();
         SortedFile file = opened;
         opened = null;
         if (file != null) {

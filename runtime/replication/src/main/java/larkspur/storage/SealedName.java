@@ -3,12 +3,16 @@ package larkspur.storage;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import larkspur.platform.Disk;
 
 /** Works out a sealed file's name, which holds the first half of the SHA-256 of its bytes. Files of one name are alike on any node. */
 public final class SealedName {
     private static final String PREFIX = "sealed-";
     private static final int DIGEST_BYTES = 16;
+    private static final Pattern NAME = Pattern.compile(PREFIX + "\\p{XDigit}+" + Pattern.quote(Database.IMMUTABLE_SUFFIX));
     /** From 512 KiB on, the collector would give each piece a region of its own. */
     private static final int PIECE_BYTES = 256 << 10;
 
@@ -25,6 +29,15 @@ public final class SealedName {
 
     public static boolean is(String name) {
         return name.startsWith(PREFIX);
+    }
+
+    static Corruption missing(String folder, String name) {
+        return new Corruption("The sealed file " + folder + "/" + name + " is missing");
+    }
+
+    /** The sealed file in which this damage lies, if any. Whoever finds damage names its file, be that a block, an index or the disk. */
+    static Optional<String> namedBy(Corruption damage) {
+        return NAME.matcher(String.valueOf(damage.getMessage())).results().findFirst().map(MatchResult::group);
     }
 
     public static String of(byte[] bytes) {

@@ -129,6 +129,12 @@ final class SealedRuns {
         return all.stream().filter(run -> !run.isFinal).toList();
     }
 
+    boolean isUngathered(String name) {
+        return ungathered().stream()
+                .flatMap(run -> run.files.stream())
+                .anyMatch(file -> file.name().equals(name));
+    }
+
     /** The latest time in the table's final runs. */
     long endOfFinalRuns(int table) {
         return of(table).stream()

@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -63,6 +64,25 @@ public final class SortedEngine implements Database.Engine {
     private void requireNoFiles(String folder) {
         if (disk.list(folder).stream().anyMatch(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))) {
             throw new Corruption("The rows in " + folder + " are damaged: the manifest is missing");
+        }
+    }
+
+    @Override
+    public List<Corruption> standInForMissingFiles(String folder) {
+        List<Corruption> missing = new ArrayList<>();
+        try {
+            var _ = Manifest.read(disk, folder)
+                    .map(manifest -> SealedRuns.read(disk, cache, folder, manifest, new AbsentList(missing::add)));
+            if (missing.size() > FileRepairs.MOST_FILES) {
+                return List.of();
+            }
+            missing.stream()
+                    .flatMap(damage -> SealedName.namedBy(damage).stream())
+                    .forEach(name -> disk.open(folder + "/" + name).close());
+            return missing;
+        } catch (Corruption | DiskFull _) {
+            // Opening the folder reports it.
+            return List.of();
         }
     }
 

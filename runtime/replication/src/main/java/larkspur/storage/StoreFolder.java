@@ -65,7 +65,13 @@ public final class StoreFolder {
             if (isMarkedDamaged()) {
                 verifyRows();
             }
-            return open();
+            List<Corruption> missing = hasPeers ? engine.standInForMissingFiles(path(ROWS)) : List.of();
+            Rows rows = open();
+            rows.database().repairs().ifPresent(repairs -> {
+                repairs.setHasPeers(hasPeers);
+                missing.forEach(repairs::take);
+            });
+            return rows;
         } catch (Corruption damage) {
             if (!hasPeers) {
                 throw damage.withoutOtherCopy();

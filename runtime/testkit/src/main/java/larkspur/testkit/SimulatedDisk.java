@@ -176,6 +176,14 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** As a careless operator does, and so whatever faults are due. */
+    public void takeAway(String path, boolean leavesEmptyFile) {
+        Objects.requireNonNull(files.remove(path), path);
+        if (leavesEmptyFile) {
+            files.put(path, new MemoryFile(new byte[0]));
+        }
+    }
+
     public void flipBit(String path, int offset) {
         MemoryFile file = Objects.requireNonNull(files.get(path), path);
         file.synced[offset] ^= 1;

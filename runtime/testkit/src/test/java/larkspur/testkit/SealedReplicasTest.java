@@ -1,10 +1,10 @@
 package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -14,12 +14,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import larkspur.platform.Disk;
+import larkspur.platform.FileAbsent;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
+import larkspur.replication.Stores;
 import larkspur.spi.SealedTable;
 import larkspur.spi.Table;
 import larkspur.storage.Merges;
@@ -45,6 +46,7 @@ class SealedReplicasTest {
                     new GroupId("test", 0), Assignment.founding(NODES), store -> new Writer(store, process.loop())));
     private boolean writing = true;
     private int minute;
+    private Store leader;
 
     private static Machine sealing(Machine machine, Sealing sealing) {
         Executor thread = machine.threads().apply("merges");
@@ -74,41 +76,155 @@ class SealedReplicasTest {
         assertThat(sealedOn(2)).isEqualTo(sealedOn(0));
     }
 
-    @Test
-    void aDamagedFileIsFetchedAgainAndTheOthersAreKept() {
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped bit", "emptied", "deleted", "deleted while down"})
+    void aDamagedFileIsFetchedAloneWhileItsReplicaStaysReady(String damage) {
         NODES.forEach(cluster::start);
         writeFor(30);
         String name = sealedOn(2).iterator().next();
-        cluster.disk(2).flipBit(ROWS + "/" + name, 9);
+        if (damage.equals("flipped bit")) {
+            cluster.disk(2).flipBit(ROWS + "/" + name, 9);
+        } else if (damage.equals("deleted while down")) {
+            cluster.kill(2);
+            cluster.disk(2).takeAway(ROWS + "/" + name, false);
+            cluster.start(2);
+        } else {
+            cluster.disk(2).takeAway(ROWS + "/" + name, damage.equals("emptied"));
+        }
 
-        simulation.runUntil(() -> cluster.stores(2).status().getFirst().damaged(), Duration.ofMinutes(5));
-        long sentBytes = bytesReadWhile(2, () -> {});
+        simulation.runUntil(() -> awaitsCopy(2), Duration.ofMinutes(5));
+        Duration taken = simulation.runUntil(() -> !awaitsCopy(2) || isLost(2), Office.PATIENCE);
 
+        assertThat(isLost(2)).isFalse();
+        assertThat(taken).isLessThan(Duration.ofSeconds(1));
+        assertThat(cluster.disk(2).list("stores/test-0")).doesNotContain("incoming", "damaged");
         SealedName.verify(cluster.disk(2), ROWS, name);
-        assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
     }
 
     @Test
-    void aGroupWhoseReplicasAllHaveDamagedFilesGoesOnOnceAnOperatorHasCopiedOneBetweenThem() {
+    void aLeaderThatReadsADamagedRowFailsOnlyThatReadAndHasTheRowAMomentLater() {
+        NODES.forEach(cluster::start);
+        writeFor(10);
+        int node = cluster.stores(0).status().getFirst().leadership().node();
+        Store store = leader;
+        ByteString row = store.get(Diary.entry(0, 1));
+        Set<String> failing = new TreeSet<>();
+        for (String name : sealedOn(node)) {
+            cluster.disk(node).flipBit(ROWS + "/" + name, 9);
+            if (catchThrowable(() -> store.get(Diary.entry(0, 1))) instanceof FileAbsent) {
+                failing.add(name);
+                assertThat(store.get(Diary.entry(7, minute))).isNotNull();
+                simulation.runFor(Duration.ofSeconds(1));
+            } else {
+                cluster.disk(node).flipBit(ROWS + "/" + name, 9);
+            }
+        }
+
+        assertThat(failing).hasSize(1);
+        assertThat(store.get(Diary.entry(0, 1))).isNotNull().isEqualTo(row);
+    }
+
+    @Test
+    void replicasThatAllHaveDamagedFilesMendEachOthers() {
         NODES.forEach(cluster::start);
         writeFor(10);
         List<String> paths = sealedOn(0).stream().map(name -> ROWS + "/" + name).toList();
         NODES.forEach(node -> cluster.disk(node).flipBit(paths.get(node), 9));
-        simulation.runFor(Duration.ofSeconds(90));
-        assertThat(NODES)
-                .allMatch(node -> cluster.stores(node).status().getFirst().damaged());
+        cluster.disk(1).flipBit(paths.get(0), 11);
+
+        runWithNoneLost(90);
+
+        NODES.forEach(node -> sealedOn(node).forEach(name -> SealedName.verify(cluster.disk(node), ROWS, name)));
+    }
+
+    @Test
+    void aGroupGoesOnWithoutAFileThatNoneHasUntilAnOperatorPutsItBackOnOneNode() {
+        NODES.forEach(cluster::start);
+        writeFor(10);
+        String name = sealedOn(0).iterator().next();
+        NODES.forEach(node -> cluster.disk(node).flipBit(ROWS + "/" + name, 9));
+        runWithNoneLost(120);
+        assertThat(NODES).allMatch(this::awaitsCopy);
 
         cluster.kill(0);
-        try (Disk.File sound = cluster.disk(1).open(paths.getFirst());
-                Disk.File damaged = cluster.disk(0).open(paths.getFirst())) {
-            damaged.write(0, ByteBuffer.wrap(sound.read(0, (int) sound.size())));
-        }
+        cluster.disk(0).flipBit(ROWS + "/" + name, 9);
         cluster.start(0);
+        runWithNoneLost(30);
+
+        assertThat(NODES).noneMatch(this::awaitsCopy);
+        NODES.forEach(node -> SealedName.verify(cluster.disk(node), ROWS, name));
+    }
+
+    @Test
+    void aReplicaWhosePeersHaveGatheredTheDamagedFileTakesASnapshot() {
+        NODES.forEach(cluster::start);
+        writeFor(2);
+        String name = sealedOn(2).iterator().next();
+        cluster.disk(2).flipBit(ROWS + "/" + name, 9);
+
+        writeFor(10);
         simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(NODES)
-                .allMatch(node -> cluster.stores(node).status().getFirst().ready());
-        NODES.forEach(node -> sealedOn(node).forEach(name -> SealedName.verify(cluster.disk(node), ROWS, name)));
+        assertThat(sealedOn(2)).isEqualTo(sealedOn(0)).doesNotContain(name);
+        assertThat(cluster.stores(2).status().getFirst().ready()).isTrue();
+    }
+
+    @Test
+    void aReplicaThatLacksManyFilesServesNothingUntilItIsWhole() {
+        NODES.forEach(cluster::start);
+        writeFor(30);
+        cluster.kill(2);
+        sealedOn(2).stream().limit(9).forEach(name -> cluster.disk(2).takeAway(ROWS + "/" + name, false));
+
+        cluster.start(2);
+        simulation.runUntil(() -> isLost(2), Duration.ofSeconds(1));
+        long sentBytes = bytesReadWhile(2, () -> {});
+
+        assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
+    }
+
+    /** The trouble comes before each change of the disk in turn. */
+    @ParameterizedTest
+    @ValueSource(strings = {"power cut", "error", "full disk"})
+    void troubleInAnyStepOfAMendingLosesNothing(String trouble) {
+        NODES.forEach(cluster::start);
+        writeFor(10);
+        String name = sealedOn(2).iterator().next();
+        for (int change = 1; change <= 8; change++) {
+            cluster.kill(2);
+            cluster.disk(2).takeAway(ROWS + "/" + name, false);
+            cluster.start(2);
+            simulation.runUntil(() -> awaitsCopy(2), Office.PATIENCE);
+            switch (trouble) {
+                case "power cut" -> cluster.losePowerAtChange(2, change);
+                case "error" -> cluster.disk(2).failAtChange(change);
+                default -> cluster.disk(2).setCapacity(cluster.disk(2).usedBytes() + change * 1000L);
+            }
+            simulation.runFor(Duration.ofSeconds(3));
+
+            cluster.losePower(2);
+            cluster.disk(2).failAtChange(0);
+            cluster.disk(2).setCapacity(Long.MAX_VALUE);
+            cluster.start(2);
+            runWithNoneLost(70);
+
+            SealedName.verify(cluster.disk(2), ROWS, name);
+        }
+    }
+
+    private boolean awaitsCopy(int node) {
+        return cluster.stores(node).absentFiles().damagedBytes() > 0;
+    }
+
+    private boolean isLost(int node) {
+        return cluster.stores(node).status().stream().anyMatch(Stores.ReplicaStatus::damaged);
+    }
+
+    private void runWithNoneLost(int seconds) {
+        for (int tenths = 0; tenths < 10 * seconds; tenths++) {
+            simulation.runFor(Duration.ofMillis(100));
+            assertThat(NODES).noneMatch(this::isLost);
+        }
     }
 
     @Test
@@ -285,6 +401,7 @@ class SealedReplicasTest {
         Writer(Store store, Loop loop) {
             this.store = store;
             this.loop = loop;
+            leader = store;
             work();
         }
 

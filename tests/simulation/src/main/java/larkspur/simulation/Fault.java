@@ -68,6 +68,8 @@ enum Fault {
     FULL_DISK,
     /** One write, sync, rename or delete fails halfway. */
     DISK_ERROR,
+    /** One of them gets a flipped bit, is emptied or is deleted, while its node runs or is down. */
+    DAMAGED_SEALED_FILE,
     /** Any {@link BackupStore.Trouble}. */
     BACKUP_TROUBLE,
     /** Its calls fail at random, also once they have had some or all of their effect. */

@@ -299,6 +299,7 @@ final class FaultSchedule {
                     restartOnceHalted(node);
                 });
             }
+            case DAMAGED_SEALED_FILE -> damageSealedFile();
             case UPGRADE -> told(fault, "", () -> upgrade.goOn(() -> raging), () -> {});
             case BROKEN_PROXY ->
                 told(
@@ -521,6 +522,18 @@ final class FaultSchedule {
                 providers.put(provider, control, after);
             }
         };
+    }
+
+    /** Always on the same node, since damage that lies unseen on two and a lost disk on the third would leave no copy. */
+    private @Nullable Runnable damageSealedFile() {
+        int node = plan.founders().get(plan.shards() % plan.founders().size());
+        List<String> paths = fleet.isInService(node) ? SealedCopies.pathsOn(cluster.disk(node)) : List.of();
+        if (paths.isEmpty()) {
+            return null;
+        }
+        String path = dice.pick(paths);
+        return told(
+                Fault.DAMAGED_SEALED_FILE, ": " + path + " on node " + node, () -> SealedCopies.damage(cluster.disk(node), path, dice), () -> {});
     }
 
     private Runnable told(Fault fault, int node, Runnable begin, Runnable undo) {

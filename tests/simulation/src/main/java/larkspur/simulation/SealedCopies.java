@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import larkspur.node.SealedTables;
+import larkspur.storage.Corruption;
 import larkspur.storage.Cursor;
 import larkspur.storage.Database;
 import larkspur.storage.Key;
@@ -24,6 +25,9 @@ final class SealedCopies {
     /** Orders may still be leaving for the archive, and keys expiring. */
     private static final int MOST_PURGES = 4;
 
+    /** A node reads its files through every ten minutes. */
+    private static final int PURGES_TO_A_SCRUB = 11;
+
     private SealedCopies() {}
 
     /** For each store that has any, the names that each of its replicas has. */
@@ -31,8 +35,30 @@ final class SealedCopies {
         return ofReplicas(fleet, SealedCopies::namesIn);
     }
 
+    static List<String> pathsOn(SimulatedDisk disk) {
+        return StoreFolder.stores(disk).stream()
+                .map(store -> "stores/" + store + "/rows")
+                .flatMap(folder -> namesIn(disk, folder).stream().map(name -> folder + "/" + name))
+                .toList();
+    }
+
+    static void damage(SimulatedDisk disk, String path, Dice dice) {
+        int size = (int) disk.open(path).size();
+        if (size > 0 && dice.chance(0.6)) {
+            disk.flipBit(path, dice.below(size));
+        } else {
+            disk.takeAway(path, dice.chance(0.5));
+        }
+    }
+
     /** Returns what is broken, in words. Replicas must have the same rows, while other files cost only a copy. */
     static List<String> judge(World world) {
+        for (int purges = 0; !areSound(world.fleet); purges++) {
+            if (purges == PURGES_TO_A_SCRUB) {
+                return List.of("A damaged sealed file has not been mended");
+            }
+            world.simulation.runFor(PURGE);
+        }
         count(world, "before a purge");
         List<String> unlike = List.of();
         for (int purges = 0; purges < MOST_PURGES && (purges == 0 || !unlike.isEmpty()); purges++) {
@@ -43,6 +69,20 @@ final class SealedCopies {
         return unlike.stream()
                 .map(store -> "The replicas of " + store + " have different orders or keys in their files")
                 .toList();
+    }
+
+    private static boolean areSound(Fleet fleet) {
+        try {
+            for (int node : fleet.inService()) {
+                SimulatedDisk copy = fleet.cluster().disk(node).backUp();
+                StoreFolder.stores(copy).stream()
+                        .map(store -> "stores/" + store + "/rows")
+                        .forEach(folder -> new SortedEngine(copy, _ -> {}).verify(folder, () -> {}));
+            }
+            return true;
+        } catch (Corruption _) {
+            return false;
+        }
     }
 
     private static void count(World world, String when) {
