@@ -140,6 +140,7 @@ public final class Grow {
     }
 
     private void checkpoint() {
+        rows.compressCheckpoints(effects.size() < MOST_EFFECTS / smaller / 4 && !Boolean.getBoolean("quick")); // Whole runs
         effects.sort(Comparator.comparing(Effect::key));
         rows.write(SortedEffects.of(effects.stream().distinct()), new Position(1, ++checkpoints));
         effects.clear();

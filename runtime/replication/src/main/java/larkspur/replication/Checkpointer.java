@@ -14,6 +14,9 @@ final class Checkpointer {
     /** While writes are stalled, a checkpoint of this part of a segment is worth its file. */
     private static final int HURRIED_IN_A_SEGMENT = 32;
 
+    /** Rows that fill less than this part of their memory have come slowly, as outside a sale, and there is time to compress them. */
+    private static final int QUIET_PARTS = 4;
+
     private static final int RETRY_PULSES = 2 * RaftClock.PER_SECOND;
 
     private final Host host;
@@ -143,6 +146,7 @@ final class Checkpointer {
     }
 
     private void write(Runnable then) {
+        rows.database().compressCheckpoints(rows.frozenBytes() < host.recentRowsBytes() / QUIET_PARTS);
         rows.write(host.rowsWorker, () -> {
             lacksRoom = false;
             log.checkpointed(rows.checkpoint().index());

@@ -35,6 +35,9 @@ public interface Database extends AutoCloseable {
         write(effects, checkpoint);
     }
 
+    /** Whether the next checkpoints are compressed even if the disk has room. That saves a fifth of their bytes, and nearly doubles their CPU. */
+    default void compressCheckpoints(boolean always) {}
+
     /** The cut that the leader should ask for now, if any. It does not block. */
     default Cut dueCut() {
         return Cut.NONE;
