@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches damaged sealed files from peers, one at a time, and serves the peers' requests for them. The replica goes on meanwhile. It gives
- * up its rows for a snapshot only if a peer keeps saying that it has other files, since a snapshot can't mend what every copy has.
+ * up its rows for a snapshot only if none sends the file and one has other files instead, since a snapshot can't mend what every copy has.
  */
 final class FileMender {
     private static final Logger LOG = LoggerFactory.getLogger(FileMender.class);
@@ -33,17 +33,13 @@ final class FileMender {
     private static final int REPEAT_PULSES = RaftClock.PER_SECOND;
     private static final int REST_PULSES = 5 * RaftClock.PER_SECOND;
 
-    /** A peer that lacks the file may not have sealed it yet. */
-    private static final int ROUNDS_BEFORE_A_SNAPSHOT = 4;
-
     private record Wanted(Replica replica, long lineage, String name) {}
-
-    private record Setback(long restUntil, int roundsUnknown) {}
 
     private record Reader(Replica replica, int node) {}
 
     private final Host host;
-    private final Map<Wanted, Setback> setbacks = new HashMap<>();
+    /** The pulse until which a file rests, once a round of the peers has not mended it. */
+    private final Map<Wanted, Long> setbacks = new HashMap<>();
 
     /** Those for whom the disk is being read. Their repeats need no answer of their own. */
     private final Set<Reader> served = new HashSet<>();
@@ -68,15 +64,11 @@ final class FileMender {
         repairs.setHasPeers(replica.group().hasPeers());
         for (String name : repairs.names()) {
             Wanted file = new Wanted(replica, replica.lineage(), name);
-            if (fetch == null && setbackOf(file).restUntil <= host.pulse.now()) {
+            if (fetch == null && setbacks.getOrDefault(file, 0L) <= host.pulse.now()) {
                 fetch = new Fetch(file);
                 fetch.askNextPeer();
             }
         }
-    }
-
-    private Setback setbackOf(Wanted file) {
-        return setbacks.getOrDefault(file, new Setback(0, 0));
     }
 
     /** Empty once the file has been mended, or has gone with a merge or with its rows. */
@@ -146,14 +138,20 @@ final class FileMender {
 
         void askNextPeer() {
             Integer next = unasked.poll();
-            if (next == null) {
+            if (next != null) {
+                source = next;
+                bytes = ByteString.EMPTY;
+                heardAt = host.pulse.now();
+                ask();
+            } else if (isUnknownToAPeer) {
+                fetch = null;
+                setbacks.put(file, host.pulse.now() + REST_PULSES);
+                repairsOf(file)
+                        .flatMap(repairs -> repairs.damageOf(file.name))
+                        .ifPresent(damage -> file.replica.loseRows(damage, file.lineage));
+            } else {
                 giveUp("no peer has sent a sound copy");
-                return;
             }
-            source = next;
-            bytes = ByteString.EMPTY;
-            heardAt = host.pulse.now();
-            ask();
         }
 
         private FileRequest request() {
@@ -219,19 +217,12 @@ final class FileMender {
 
         private void giveUp(String reason) {
             fetch = null;
-            if (!setbacks.containsKey(file)) {
+            if (setbacks.put(file, host.pulse.now() + REST_PULSES) == null) {
                 LOG.error(
                         "{} of {} stays damaged for now, since {}. Requests that need it get 503. Delete nothing: it may be the last copy",
                         file.name,
                         file.replica.name(),
                         reason);
-            }
-            int rounds = isUnknownToAPeer ? setbackOf(file).roundsUnknown + 1 : 0;
-            setbacks.put(file, new Setback(host.pulse.now() + REST_PULSES, rounds));
-            if (rounds >= ROUNDS_BEFORE_A_SNAPSHOT) {
-                repairsOf(file)
-                        .flatMap(repairs -> repairs.damageOf(file.name))
-                        .ifPresent(damage -> file.replica.loseRows(damage, file.lineage));
             }
         }
     }

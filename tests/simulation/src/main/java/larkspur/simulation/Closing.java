@@ -175,6 +175,9 @@ final class Closing {
         if (world.recoveries.isBusy()) {
             unrest.add("a recovery has not ended");
         }
+        if (world.fleet.awaitsCopyOfAFile()) {
+            unrest.add("a damaged file has not been mended");
+        }
         if (world.backups.areFilesAbsent()) {
             unrest.add("sealed files are not back");
         }

@@ -279,6 +279,12 @@ final class Fleet {
         return Objects.requireNonNull(host(node).server);
     }
 
+    boolean awaitsCopyOfAFile() {
+        return inService().stream()
+                .filter(this::isAlive)
+                .anyMatch(node -> cluster.stores(node).absentFiles().damagedBytes() > 0);
+    }
+
     boolean isAlive(int node) {
         return cluster.process(node).isAlive();
     }

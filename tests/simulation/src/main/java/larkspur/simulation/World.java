@@ -74,6 +74,10 @@ final class World {
             if (answer != null) {
                 return answer;
             }
+            // This request may have been the first to meet a damaged file, and a node has told it to wait.
+            if (fleet.awaitsCopyOfAFile()) {
+                simulation.runUntil(() -> !fleet.awaitsCopyOfAFile(), Duration.ofSeconds(5));
+            }
         }
         throw new AssertionError("A healthy cluster did not answer " + what);
     }
