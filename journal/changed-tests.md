@@ -900,3 +900,12 @@ A second reader accepts that from the diff. The word needs two lost disks and ev
 | The simulation's closing | Its operator also dismisses a failed capture whose card needs its shopper (seeds 192000000057 and 64009742876) | The hold had expired while captures were refused, and the simulator declines such a card when no shopper is there. That is the stated `charge: failed`, which no plain replay can end. It applies only if the ledger's last authorization is such a decline |
 | The outside check, P3 and P13 | An order with a wait may have a second hold and a replay that nobody asked for | Only if the first hold stood until its last tenth. The check had no such order before, and `test_waits.py` shows that an earlier renewal, or one without a wait, fails both |
 | The outside check, P13 | An order with a wait may be charged after a restore with no replay, and may be cancelled by its timeout | Only if no provider stored a call of it between the copy and the restore, as the manual says. D23 judges the timeout. P13 was not judged for waits before |
+## Keys that expire in place, and sealed files that are mended alone
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The simulation's `Verdict.checkKeys` | A key may outlast its order on the nodes, since it is no longer moved to another table | Such a key must name an order that the audit has listed, and that lies within what the sweeps of keys reach. The other table was not checked at all. Keys are now matched by bucket and stamp, and not by stamp alone |
+| `GrowthTest`, `ClientKeysTest` | They count archived orders' keys in the table `k`, where they counted them in `f` | The bounds and times are the same. Two tests of `ClientKeysTest` run both ways, with the key left in place and moved as 0.5.0 did. The case of a copy without a digest runs only with a moved key, since only earlier releases wrote such copies |
+| `SealedCopies` | It compares the rows of all replicas after a purge, and fails the seed if they differ | It only counted names before. It runs after everything else, so the rest of a seed is unchanged |
+| `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
+| `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |

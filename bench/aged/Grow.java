@@ -17,6 +17,7 @@ import larkspur.engine.transactions.TableByte;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Step;
+import larkspur.intake.archive.Horizon;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
@@ -41,12 +42,11 @@ public final class Grow {
     private static final int DEPARTURES = tableOf('y');
     private static final int CHECKPOINTS_A_DAY = 24 * CHECKPOINTS_AN_HOUR;
     private static final long DAY = 86_400_000;
-    private static final long AGE = Long.getLong("age", 7) * DAY;
+    private static final long AGE = 7 * DAY;
     /** In the 50 s between two checkpoints, for a sweep of the orders and for one of the keys. */
     private static final int LEAVING_IN_A_CHECKPOINT = 50 * 5000;
     /** A checkpoint comes early once the rows in memory fill their share. */
     private static final int MOST_EFFECTS = 100_000;
-    private static final boolean MOVES = Boolean.getBoolean("moves"); // EXPERIMENT
     private static final long FIRST_MILLIS = 1_800_000_000_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -104,9 +104,7 @@ public final class Grow {
             for (int checkpoint = 1; checkpoint <= CHECKPOINTS_A_DAY; checkpoint++) {
                 sell();
                 orders.advance(AGE);
-                if (!MOVES) // EXPERIMENT
                 keys.advance(AGE + DAY);
-                if (MOVES && checkpoint == 400) effects.add(new Effect(Effect.Kind.DELETE_RANGE, keyOf(tableOf('f'), Bytes.of(0L)), keyOf(tableOf('f'), Bytes.of(++epoch - 1)).toByteString())); // EXPERIMENT
                 checkpoint();
                 if (checkpoint % (HOURS_BETWEEN_PURGES * CHECKPOINTS_AN_HOUR) == 0) {
                     rows.mergeAll();
@@ -125,7 +123,6 @@ public final class Grow {
             disk.bytes.clear();
         }
     }
-    private long epoch = 2; // EXPERIMENT
 
     private void sell() {
         long began = millis;
@@ -140,7 +137,7 @@ public final class Grow {
     }
 
     private void checkpoint() {
-        rows.compressCheckpoints(effects.size() < MOST_EFFECTS / smaller / 4 && !Boolean.getBoolean("quick")); // Whole runs
+        rows.compressCheckpoints(effects.size() < MOST_EFFECTS / smaller / 4);
         effects.sort(Comparator.comparing(Effect::key));
         rows.write(SortedEffects.of(effects.stream().distinct()), new Position(1, ++checkpoints));
         effects.clear();
@@ -168,11 +165,11 @@ public final class Grow {
                 next = Key.startOf(table);
                 throughMillis = millis - age;
                 dueMillis = millis + DAY;
-                if (table == ORDERS && !Boolean.getBoolean("unaligned")) { // Whole runs
-                    var horizon = larkspur.intake.archive.Horizon.of(rows.endsOfRuns(table), throughMillis, DAY); // Whole runs
-                    throughMillis = horizon.throughMillis(); // Whole runs
-                    dueMillis = horizon.nextMillis() + age; // Whole runs
-                } // Whole runs
+                if (table == ORDERS) {
+                    var horizon = Horizon.of(rows.endsOfRuns(table), throughMillis, DAY);
+                    throughMillis = horizon.throughMillis();
+                    dueMillis = horizon.nextMillis() + age;
+                }
             }
             for (int left = LEAVING_IN_A_CHECKPOINT / smaller; next != null && left > 0; ) {
                 left -= step(left);
@@ -211,12 +208,6 @@ public final class Grow {
                 Effect.Kind.PUT,
                 keyOf(DEPARTURES, Bytes.of(customers).substring(Integer.BYTES)),
                 Bytes.of(millis / DAY * 1000 + customers / 100)));
-        if (MOVES) { // EXPERIMENT
-            ByteString name = order.inTable().substring(0, 2).concat(Bytes.decode(OrderRow.parser(), row).getKeyDigest()); // EXPERIMENT
-            effects.add(new Effect(Effect.Kind.DELETE, keyOf(KEYS, name), ByteString.EMPTY)); // EXPERIMENT
-            long stamp = new OrderRef(order.inTable()).stamp(), at = Stamps.millis(stamp) - FIRST_MILLIS; // EXPERIMENT
-            effects.add(new Effect(Effect.Kind.PUT, keyOf(tableOf('f'), Bytes.of(epoch).concat(name)), KeyRow.newBuilder().setStamp(stamp).setTokenDigest(random.nextLong()).setMayExpire(true).setAcceptedElapsedMillis(at).setDueElapsedMillis(at + AGE).setDateFromStampMillis(-random.nextInt(50)).build().toByteString())); // EXPERIMENT
-        } // EXPERIMENT
     }
 
     private void expire(Key key, ByteString row) {

@@ -594,10 +594,13 @@ class ClientKeysTest {
 
     /** As releases 0.2.0 to 0.5.0 did when the order left. */
     private void moveKeyIntoEpoch(Order order, Duration usualAge) {
-        ByteString name = keyRowOf(Bytes.decode(OrderRow.parser(), archived.get(keyOf(order)).getRow()), order);
+        ByteString name = keyRowOf(
+                Bytes.decode(OrderRow.parser(), archived.get(keyOf(order)).getRow()), order);
         KeyRow row = Bytes.decode(KeyRow.parser(), bench.intake.rows.remove(name));
         bench.intake.rows.put(
-                Bytes.ofByte('f').concat(Bytes.of(EPOCH.get(bench.intake).getNumber())).concat(name.substring(1)),
+                Bytes.ofByte('f')
+                        .concat(Bytes.of(EPOCH.get(bench.intake).getNumber()))
+                        .concat(name.substring(1)),
                 row.toBuilder()
                         .setMayExpire(true)
                         .setDueElapsedMillis(row.getAcceptedElapsedMillis() + usualAge.toMillis())

@@ -208,7 +208,9 @@ final class Archivist {
         }
 
         boolean isDue() {
-            return !next.isEmpty() || !complete || loop.nanoTime() - beganNanos >= Math.min(periodNanos(), untilNextNanos);
+            return !next.isEmpty()
+                    || !complete
+                    || loop.nanoTime() - beganNanos >= Math.min(periodNanos(), untilNextNanos);
         }
 
         long periodNanos() {

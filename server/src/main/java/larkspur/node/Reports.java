@@ -128,7 +128,9 @@ final class Reports {
     }
 
     private NodeReport own() {
-        NodeReport.Builder report = NodeReport.newBuilder().setFeedTrouble(feedTrouble.get()).setDamagedSealedBytes(stores.absentFiles().damagedBytes());
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setFeedTrouble(feedTrouble.get())
+                .setDamagedSealedBytes(stores.absentFiles().damagedBytes());
         elections.look();
         for (Stores.ReplicaStatus status : stores.status()) {
             NodeReport.Replica.Builder replica = report.addReplicasBuilder()

@@ -106,9 +106,8 @@ public final class ArchiveRequests {
                 .setErasures(ErasureQueue.mark(tx))
                 .setSlice(ArchiveCatalog.sliceOf(tx, from));
         ByteString end = OrderKeys.startOf(tx.range().end());
-        ByteString to = Collections.min(
-                List.of(end, gathered.getSlice().getTo(), ScanSteps.endOf(tx, from)),
-                Bytes::compare);
+        ByteString to =
+                Collections.min(List.of(end, gathered.getSlice().getTo(), ScanSteps.endOf(tx, from)), Bytes::compare);
         gathered.setNext(to.equals(end) ? ByteString.EMPTY : to);
 
         long dueMillis = tx.wallMillis() - request.getAgeMillis();

@@ -144,7 +144,9 @@ public final class ClientKeys {
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.put(
-                    tx, name, row.toBuilder().setDueElapsedMillis(tx.elapsedMillis()).build());
+                    tx,
+                    name,
+                    row.toBuilder().setDueElapsedMillis(tx.elapsedMillis()).build());
         }
     }
 

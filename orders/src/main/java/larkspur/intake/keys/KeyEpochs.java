@@ -81,7 +81,8 @@ public final class KeyEpochs {
         KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
         boolean isOver = tx.elapsedMillis() - epoch.getBeganElapsedMillis() >= window.toMillis();
         if (epoch.hasSweep()) {
-            Tables.KEY_EPOCH.set(tx, KeySweeps.advance(tx, epoch, hasTimeToSpare || isOver).build());
+            Tables.KEY_EPOCH.set(
+                    tx, KeySweeps.advance(tx, epoch, hasTimeToSpare || isOver).build());
         } else if (epoch.getNumber() > 0 && !epoch.getChecked()) {
             Tables.KEY_EPOCH.set(tx, EpochCheck.advance(tx, epoch).build());
         } else if (isOver) {

@@ -41,9 +41,10 @@ final class KeySweeps {
                     .setThroughStamp(last.getLeftThroughStamp())
                     .setDueByElapsedMillis(last.getBeganElapsedMillis()));
         }
-        // Each order that the archive's sweep has yet to reach would have to rewrite its key. One that never ends must not keep all keys.
-        boolean sparesTheRest = !catalog.getSweepFrom().isEmpty()
-                && catalog.getSweptThroughStamp() > last.getLeftThroughStamp();
+        // Each order that the archive's sweep has yet to reach would have to rewrite its key. One that never ends must
+        // not keep all keys.
+        boolean sparesTheRest =
+                !catalog.getSweepFrom().isEmpty() && catalog.getSweptThroughStamp() > last.getLeftThroughStamp();
         return next.setLeftThroughStamp(Math.max(
                 last.getLeftThroughStamp(), sparesTheRest ? catalog.getSweptThroughStamp() : catalog.getNewestStamp()));
     }
@@ -52,7 +53,8 @@ final class KeySweeps {
     static KeyEpoch.Builder advance(Transaction tx, KeyEpoch epoch, boolean hurries) {
         KeySweep sweep = epoch.getSweep();
         // After a split the stored place may be the other half's.
-        ByteString from = Collections.max(List.of(sweep.getNext(), OrderKeys.startOf(tx.range().first())), Bytes::compare);
+        ByteString from = Collections.max(
+                List.of(sweep.getNext(), OrderKeys.startOf(tx.range().first())), Bytes::compare);
         KeyEpoch.Builder next = epoch.toBuilder();
         if (Bytes.compare(from, OrderKeys.startOf(tx.range().end())) >= 0) {
             return next.clearSweep();
@@ -88,14 +90,16 @@ final class KeySweeps {
 
     /** An order that a filling disk has sent off early keeps its key for as long as any other. */
     private static boolean isDue(Transaction tx, KeySweep sweep, KeyRow row) {
-        long ofUsualAge = row.getAcceptedElapsedMillis() + Tables.CATALOG.get(tx).getUsualAgeMillis();
+        long ofUsualAge =
+                row.getAcceptedElapsedMillis() + Tables.CATALOG.get(tx).getUsualAgeMillis();
         return row.getStamp() <= sweep.getThroughStamp()
                 && Math.max(ofUsualAge, row.getDueElapsedMillis()) <= sweep.getDueByElapsedMillis()
                 && !DatedKeys.isAhead(tx, row, goesByDates(tx));
     }
 
     private static void drop(Transaction tx, ByteString name, KeyRow row, KeyEpoch.Builder epoch) {
-        // Releases before 0.3.0 did not store a key's age, so it counts from the latest time at which its order can have left.
+        // Releases before 0.3.0 did not store a key's age, so it counts from the latest time at which its order can
+        // have left.
         if (row.getAcceptedElapsedMillis() == 0) {
             KeyRow aged = row.toBuilder()
                     .setAcceptedElapsedMillis(epoch.getSweep().getDueByElapsedMillis())

@@ -41,10 +41,14 @@ final class KeysOfStoredOrders {
                 Stamps.millis(stamps.getMin()),
                 Stamps.millis(stamps.getMax()),
                 () -> new KeysOfStoredOrders(stamps)
-                        .read(tx, bucketOf(keys.firstEntry().getKey()), bucketOf(keys.lastEntry().getKey())));
+                        .read(
+                                tx,
+                                bucketOf(keys.firstEntry().getKey()),
+                                bucketOf(keys.lastEntry().getKey())));
         keys.entrySet()
                 .removeIf(key -> stored.size() >= MOST_ORDERS
-                        || stored.contains(ClientKeys.bucketAndStamp(key.getKey(), key.getValue().getStamp())));
+                        || stored.contains(ClientKeys.bucketAndStamp(
+                                key.getKey(), key.getValue().getStamp())));
     }
 
     private static int bucketOf(ByteString name) {

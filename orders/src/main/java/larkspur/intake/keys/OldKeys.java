@@ -65,5 +65,4 @@ final class OldKeys {
         Tables.SOUGHT_KEYS.deleteAll(tx, ByteString.EMPTY);
         return epoch.clearSeeking().setChecked(true);
     }
-
 }

@@ -14,7 +14,7 @@ public final class ScanSteps {
     /** A step covers no more buckets than have ever had a few thousand orders, but at least the rest of one. */
     public static ByteString endOf(Transaction tx, ByteString from) {
         long accepted = Tables.TOTALS.get(tx).getAccepted();
-        return OrderKeys.startOf(
-                new OrderRef(from).bucket() + Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), accepted + 1));
+        return OrderKeys.startOf(new OrderRef(from).bucket()
+                + Math.ceilDiv(MOST_EVER_STORED * tx.range().size(), accepted + 1));
     }
 }

@@ -2,8 +2,8 @@ package larkspur.spi;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
-import java.util.NavigableSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

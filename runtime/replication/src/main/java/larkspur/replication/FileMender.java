@@ -155,7 +155,10 @@ final class FileMender {
         }
 
         private FileRequest request() {
-            return FileRequest.newBuilder().setName(file.name).setOffset(bytes.size()).build();
+            return FileRequest.newBuilder()
+                    .setName(file.name)
+                    .setOffset(bytes.size())
+                    .build();
         }
 
         private void ask() {

@@ -345,7 +345,8 @@ final class FileSet implements AutoCloseable {
 
     synchronized void export(String target) {
         Set<String> present = Set.copyOf(disk.list(folder));
-        // Whoever passes the empty file on finds that it is damaged. Without it the link would fail, and that stops the node.
+        // Whoever passes the empty file on finds that it is damaged. Without it the link would fail, and that stops the
+        // node.
         sealed.names.stream()
                 .filter(name -> !present.contains(name) && !absent.has(name))
                 .sorted()

@@ -34,7 +34,9 @@ final class MergePolicy {
      * @param liveBytes what a merge of all of them would write
      */
     static int due(List<SortedFile> files, SealedRuns sealed, long liveBytes, long roomBytes, boolean shortOfDisk) {
-        return isWasteful(files, sealed, shortOfDisk) && liveBytes < roomBytes ? files.size() : dueBySize(files, roomBytes);
+        return isWasteful(files, sealed, shortOfDisk) && liveBytes < roomBytes
+                ? files.size()
+                : dueBySize(files, roomBytes);
     }
 
     /** Whether enough of a store is dead to merge all of it. */

@@ -99,7 +99,9 @@ final class Merger {
     /** It does not touch the disk. */
     void consider() {
         List<SortedFile> all = files.files();
-        if (!hasMergedAll() || !nextSeal().inputs.isEmpty() || MergePolicy.due(all, files.sealed(), 0, Long.MAX_VALUE, true) > 0) {
+        if (!hasMergedAll()
+                || !nextSeal().inputs.isEmpty()
+                || MergePolicy.due(all, files.sealed(), 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
         if (all.size() >= FILES_FOR_RELIEF) {
@@ -164,8 +166,8 @@ final class Merger {
         long sealBytes = MergePolicy.sum(seal.inputs, file -> file.sizeBytes)
                 + (seal.cut == Cut.GATHER ? files.sealed().ungatheredBytes : 0);
         // Each try would write most of a day's rows before it met the damage.
-        boolean awaitsRepair = seal.cut == Cut.GATHER
-                && files.repairs.names().stream().anyMatch(files.sealed()::isUngathered);
+        boolean awaitsRepair =
+                seal.cut == Cut.GATHER && files.repairs.names().stream().anyMatch(files.sealed()::isUngathered);
         if (seal.inputs.isEmpty() || sealBytes >= files.spareBytes() || awaitsRepair) {
             return Job.merge(usualInputs());
         }

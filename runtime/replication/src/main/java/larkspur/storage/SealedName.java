@@ -12,7 +12,8 @@ import larkspur.platform.Disk;
 public final class SealedName {
     private static final String PREFIX = "sealed-";
     private static final int DIGEST_BYTES = 16;
-    private static final Pattern NAME = Pattern.compile(PREFIX + "\\p{XDigit}+" + Pattern.quote(Database.IMMUTABLE_SUFFIX));
+    private static final Pattern NAME =
+            Pattern.compile(PREFIX + "\\p{XDigit}+" + Pattern.quote(Database.IMMUTABLE_SUFFIX));
     /** From 512 KiB on, the collector would give each piece a region of its own. */
     private static final int PIECE_BYTES = 256 << 10;
 
@@ -37,7 +38,10 @@ public final class SealedName {
 
     /** The sealed file in which this damage lies, if any. Whoever finds damage names its file, be that a block, an index or the disk. */
     static Optional<String> namedBy(Corruption damage) {
-        return NAME.matcher(String.valueOf(damage.getMessage())).results().findFirst().map(MatchResult::group);
+        return NAME.matcher(String.valueOf(damage.getMessage()))
+                .results()
+                .findFirst()
+                .map(MatchResult::group);
     }
 
     public static String of(byte[] bytes) {

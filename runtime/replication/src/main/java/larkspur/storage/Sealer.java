@@ -19,6 +19,7 @@ final class Sealer implements AutoCloseable {
 
     /** Two for each table, of which the second takes its late rows. */
     private final List<RunWriter> writers = new ArrayList<>();
+
     private int table = -1;
     private @Nullable SealedTable rules;
     /** Rows of the current table are late up to this time. */

@@ -533,7 +533,10 @@ final class FaultSchedule {
         }
         String path = dice.pick(paths);
         return told(
-                Fault.DAMAGED_SEALED_FILE, ": " + path + " on node " + node, () -> SealedCopies.damage(cluster.disk(node), path, dice), () -> {});
+                Fault.DAMAGED_SEALED_FILE,
+                ": " + path + " on node " + node,
+                () -> SealedCopies.damage(cluster.disk(node), path, dice),
+                () -> {});
     }
 
     private Runnable told(Fault fault, int node, Runnable begin, Runnable undo) {

@@ -1,8 +1,6 @@
 package larkspur.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;

@@ -88,7 +88,8 @@ final class SealedCopies {
     private static void count(World world, String when) {
         Map<String, List<List<String>>> names = byStore(world.fleet);
         world.story.count("stores with sealed files " + when, names.size());
-        world.story.count("stores whose sealed files differ " + when, unlike(names).size());
+        world.story.count(
+                "stores whose sealed files differ " + when, unlike(names).size());
     }
 
     private static <T> List<String> unlike(Map<String, List<T>> byStore) {

@@ -1,11 +1,11 @@
 package larkspur.engine.transactions;
 
 import com.google.protobuf.ByteString;
-import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
