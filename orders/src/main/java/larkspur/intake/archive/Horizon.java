@@ -11,6 +11,8 @@ import java.util.NavigableSet;
  */
 public record Horizon(long throughMillis, long nextMillis) {
     /**
+     * Takes the latest end of a run that is due and at most a period old, or else all that is due.
+     *
      * @param dueMillis orders up to this time are old enough
      * @param periodMillis the longest that a due order may wait for its sweep
      */
