@@ -59,6 +59,9 @@ public final class Grow {
     private final double changedShare;
     private Database rows;
     private long checkpoints;
+    /** Up to which time orders have left, and up to which they had when the keys' last sweep began. */
+    private long archivedMillis;
+    private long notedMillis;
     private long millis = FIRST_MILLIS;
 
     private record Change(long millis, Effect put) {}
@@ -99,7 +102,7 @@ public final class Grow {
         Sealing sealing = Sealing.of(larkspur.node.SealedTables.all(), Sealing.USUAL_CUT_BYTES / smaller);
         rows = new SortedEngine(disk, merges, sealing).open("rows", () -> {});
         Sweep orders = new Sweep(ORDERS, this::release, FIRST_MILLIS + AGE + DAY / 2);
-        Sweep keys = new Sweep(KEYS, this::expire, FIRST_MILLIS + AGE + DAY + DAY / 4);
+        Sweep keys = new Sweep(KEYS, this::expire, FIRST_MILLIS + AGE + DAY * 3 / 4);
         for (int day = 1; day <= days; day++) {
             for (int checkpoint = 1; checkpoint <= CHECKPOINTS_A_DAY; checkpoint++) {
                 sell();
@@ -169,10 +172,16 @@ public final class Grow {
                     var horizon = Horizon.of(rows.endsOfRuns(table), throughMillis, DAY);
                     throughMillis = horizon.throughMillis();
                     dueMillis = horizon.nextMillis() + age;
+                } else if (table == KEYS) {
+                    throughMillis = notedMillis;
+                    notedMillis = archivedMillis;
                 }
             }
             for (int left = LEAVING_IN_A_CHECKPOINT / smaller; next != null && left > 0; ) {
                 left -= step(left);
+                if (table == ORDERS && next == null) {
+                    archivedMillis = throughMillis;
+                }
                 if (effects.size() >= MOST_EFFECTS / smaller) {
                     checkpoint();
                 }

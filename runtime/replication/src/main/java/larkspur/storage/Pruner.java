@@ -20,6 +20,9 @@ final class Pruner {
     private final List<SortedFile> inputs;
     private final LongConsumer afterRow;
     private final DeletedRanges ranges = new DeletedRanges();
+    /** Files with no row left. They go together, since each change writes the list of all runs, but before any room is needed. */
+    private final Set<SealedFile> emptied = new HashSet<>();
+
     private final SealedReads reads;
     private final BlockPool blocks = new BlockPool();
     private final Block block = blocks.take();
@@ -35,14 +38,21 @@ final class Pruner {
     }
 
     void prune() {
-        if (set.sealed().files().anyMatch(this::isDeleted)) {
-            set.replaceSealed(set.sealed().map(file -> isDeleted(file) ? Stream.empty() : Stream.of(file)));
-        }
+        set.sealed().files().filter(this::isDeleted).forEach(emptied::add);
+        dropEmptied();
         sealing.tables().entrySet().stream()
                 .filter(table -> !set.sealed().of(table.getKey()).isEmpty())
                 .sorted(Map.Entry.comparingByKey())
                 .toList()
                 .forEach(table -> prune(table.getKey(), table.getValue()));
+        dropEmptied();
+    }
+
+    private void dropEmptied() {
+        if (!emptied.isEmpty()) {
+            set.replaceSealed(set.sealed().map(file -> emptied.contains(file) ? Stream.empty() : Stream.of(file)));
+            emptied.clear();
+        }
     }
 
     private boolean isDeleted(SealedFile file) {
@@ -114,12 +124,17 @@ final class Pruner {
                     EffectReader row = rows.row();
                     Key key = row.toKey();
                     if (!unwanted.contains(key) && ranges.endOf(key) == null) {
+                        dropEmptied();
                         writer.add(row, rules.examine(row.keyInTable(), row.value()));
                     }
                     afterRow.accept(writer.sizeBytes());
                 }
                 List<SealedFile> left = writer.finish();
-                set.replaceSealed(set.sealed().map(file -> file.equals(old) ? left.stream() : Stream.of(file)));
+                if (left.isEmpty()) {
+                    emptied.add(old);
+                } else {
+                    set.replaceSealed(set.sealed().map(file -> file.equals(old) ? left.stream() : Stream.of(file)));
+                }
             } finally {
                 rows.release();
                 set.discard(writer.written());

@@ -93,8 +93,9 @@ final class SealedCopies {
     }
 
     private static <T> List<String> unlike(Map<String, List<T>> byStore) {
-        return byStore.keySet().stream()
-                .filter(store -> byStore.get(store).stream().distinct().count() > 1)
+        return byStore.entrySet().stream()
+                .filter(store -> store.getValue().stream().distinct().count() > 1)
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
