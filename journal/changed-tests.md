@@ -874,13 +874,16 @@ A model that wrote none of them compared these with their earlier forms.
 
 The simulation's operator now takes the runbook's step for two lost disks, after 20 s without a leader, and only if two nodes that it has itself started on empty folders are both on hold. Before, such a run stopped unjudged.
 No fault, limit or checker changed. See [the two seeds](stand-ins.md#two-seeds-in-which-no-group-elected-again).
+A second reader accepts that from the diff. The word needs two lost disks and every node alive, so a shard that stalls after a single loss still fails its run.
+
 ### Restores that open early
 
 | Change | Why |
 |---|---|
 | `LookUps` allows an open shard's look-ups while a node lacks sealed files after an early restore, and for 10 s afterwards | Such a shard opens with orders undecided, and must ask the providers about them once their files are back. It applies only to runs that restore early, which are all new |
 | `Closing` also waits until no sealed file is absent | Stricter: a file that never comes back now fails the run |
-A second reader accepts that from the diff. The word needs two lost disks and every node alive, so a shard that stalls after a single loss still fails its run.
+
+A second reader accepts both from the diff. The first is wider than its reason: while a file is absent, it excuses a look-up of any order in any shard.
 
 ## Amendments, and challenges in the outside check
 
@@ -909,3 +912,6 @@ A second reader accepts that from the diff. The word needs two lost disks and ev
 | `SealedCopies` | It compares the rows of all replicas after a purge, and fails the seed if they differ | It only counted names before. It runs after everything else, so the rest of a seed is unchanged |
 | `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
+A second reader **tightened** P32: it excused those three refusals for any pass, also one that amends nothing. They now need an amendment or a shortage, and `JudgeTest` has the case.
+The changes to P2, P19, P20 and the outside check apply only to an amended or challenged order, and are accepted. So is one that the table lacks: P31 does not judge an amended order without metadata whose missing address may be due to a restore.
+The reader did not compare the last two rows.

@@ -109,6 +109,19 @@ class JudgeTest {
                 }));
     }
 
+    @Test
+    void aPassThatAmendsNothingMayNotBeRefusedAsAnAmendment() {
+        assertFails("to pass it was wrongly answered 409", shop -> {
+            SeenOrder order = waitingOrder(shop);
+            shop.decide(Clients.passing(order, "grace"));
+            Exchange repeat = shop.decide(Clients.passing(order, "grace"));
+            List<Exchange> history = shop.world.clients.history();
+            history.set(
+                    history.indexOf(repeat),
+                    repeat.toBuilder().clearOrders().setHttpStatus(409).setProblem("wait_passed").build());
+        });
+    }
+
     private static SeenOrder waitingOrder(Shop shop) {
         Exchange.Builder request = shop.world.shoppers.newOrder("customer-1");
         request.getPlaceBuilder()

@@ -27,7 +27,7 @@ import larkspur.verify.evidence.Sighting;
  */
 final class Amendments {
     /** Of a pass, after which its order may still go on. */
-    static final Set<String> REFUSALS = Set.of("not_amendable", "wait_passed", "no_shortage");
+    private static final Set<String> REFUSALS = Set.of("not_amendable", "wait_passed", "no_shortage");
 
     /** The contents after these passes. */
     private record Result(Contents contents, Set<Read> passes) {}
@@ -44,6 +44,12 @@ final class Amendments {
                 .filter(change -> change.getRead().hasAmendment())
                 .toList();
         add(new Result(placed, Set.of()));
+    }
+
+    /** A pass that changes nothing has no cause for any of those refusals. */
+    static boolean isRefused(Exchange pass) {
+        return REFUSALS.contains(pass.getProblem())
+                && (pass.getRead().hasAmendment() || pass.getRead().getPass().equals(OrderJson.SHORTAGE));
     }
 
     static void check(OrderEvidence order, Terms terms, Findings findings) {

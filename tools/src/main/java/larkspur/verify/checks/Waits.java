@@ -95,7 +95,7 @@ final class Waits {
                                 .flatMap(shown -> named(new Sighting(shown, request), wait).stream())
                                 .anyMatch(shown -> !isPassed(shown));
                     case 409 ->
-                        !Amendments.REFUSALS.contains(request.getProblem()) && end != null && !end.isCalledOff();
+                        !Amendments.isRefused(request) && end != null && !end.isCalledOff();
                     default -> request.getProblem().equals("no_such_wait");
                 })
                 .findFirst()
@@ -110,7 +110,7 @@ final class Waits {
     /** A request that got no answer may have had its effect too. */
     private static long firstPassMicros(OrderEvidence order, Contents.Wait wait) {
         return passesOf(order, wait)
-                .filter(request -> !Amendments.REFUSALS.contains(request.getProblem()))
+                .filter(request -> !Amendments.isRefused(request))
                 .mapToLong(Exchange::getSentMicros)
                 .min()
                 .orElse(Long.MAX_VALUE);
