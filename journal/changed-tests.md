@@ -896,6 +896,10 @@ A second reader accepts both from the diff. The first is wider than its reason: 
 | `check-provider`'s clean-up | It refunds what a look-up shows as captured, and the whole amount only if that is nothing | An amended capture takes less than the hold |
 | The workload `olist` | It has challenges, shortages, amendments and returns. Its refunds and parcels come after its last pass | They came while most orders still waited, and were refused. Fewer of its baskets have a sale's item, so that 0.6% meet a shortage |
 
+A second reader **tightened** P32: it excused those three refusals for any pass, also one that amends nothing. They now need an amendment or a shortage, and `JudgeTest` has the case.
+The changes to P2, P19, P20 and the outside check apply only to an amended or challenged order, and are accepted. One that the table lacks was **tightened** too: P31 did not judge a missing address of an amended order without metadata, since a restore can lose it. It now does, unless the order has been through a restore. That has no test of its own.
+The reader did not compare the last two rows.
+
 ## Waits that outlast their holds
 
 | Test | Change | Why it is as strict |
@@ -903,6 +907,7 @@ A second reader accepts both from the diff. The first is wider than its reason: 
 | The simulation's closing | Its operator also dismisses a failed capture whose card needs its shopper (seeds 192000000057 and 64009742876) | The hold had expired while captures were refused, and the simulator declines such a card when no shopper is there. That is the stated `charge: failed`, which no plain replay can end. It applies only if the ledger's last authorization is such a decline |
 | The outside check, P3 and P13 | An order with a wait may have a second hold and a replay that nobody asked for | Only if the first hold stood until its last tenth. The check had no such order before, and `test_waits.py` shows that an earlier renewal, or one without a wait, fails both |
 | The outside check, P13 | An order with a wait may be charged after a restore with no replay, and may be cancelled by its timeout | Only if no provider stored a call of it between the copy and the restore, as the manual says. D23 judges the timeout. P13 was not judged for waits before |
+
 ## Keys that expire in place, and sealed files that are mended alone
 
 | Test | Change | Why it is as strict |
@@ -912,6 +917,3 @@ A second reader accepts both from the diff. The first is wider than its reason: 
 | `SealedCopies` | It compares the rows of all replicas after a purge, and fails the seed if they differ | It only counted names before. It runs after everything else, so the rest of a seed is unchanged |
 | `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
-A second reader **tightened** P32: it excused those three refusals for any pass, also one that amends nothing. They now need an amendment or a shortage, and `JudgeTest` has the case.
-The changes to P2, P19, P20 and the outside check apply only to an amended or challenged order, and are accepted. So is one that the table lacks: P31 does not judge an amended order without metadata whose missing address may be due to a restore.
-The reader did not compare the last two rows.
