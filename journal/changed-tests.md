@@ -908,6 +908,8 @@ The reader did not compare the last two rows.
 | The outside check, P3 and P13 | An order with a wait may have a second hold and a replay that nobody asked for | Only if the first hold stood until its last tenth. The check had no such order before, and `test_waits.py` shows that an earlier renewal, or one without a wait, fails both |
 | The outside check, P13 | An order with a wait may be charged after a restore with no replay, and may be cancelled by its timeout | Only if no provider stored a call of it between the copy and the restore, as the manual says. D23 judges the timeout. P13 was not judged for waits before |
 
+A second reader accepts these, and **tightened** the last: any order could be cancelled unasked with the reason `wait_timed_out`, although D23 looks only at orders with a wait. It now needs one.
+
 ## Keys that expire in place, and sealed files that are mended alone
 
 | Test | Change | Why it is as strict |
@@ -917,3 +919,5 @@ The reader did not compare the last two rows.
 | `SealedCopies` | It compares the rows of all replicas after a purge, and fails the seed if they differ | It only counted names before. It runs after everything else, so the rest of a seed is unchanged |
 | `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
+
+A second reader accepts `checkKeys` and `World.insist` from their diffs, and did not compare the other three.

@@ -118,7 +118,11 @@ class JudgeTest {
             List<Exchange> history = shop.world.clients.history();
             history.set(
                     history.indexOf(repeat),
-                    repeat.toBuilder().clearOrders().setHttpStatus(409).setProblem("wait_passed").build());
+                    repeat.toBuilder()
+                            .clearOrders()
+                            .setHttpStatus(409)
+                            .setProblem("wait_passed")
+                            .build());
         });
     }
 

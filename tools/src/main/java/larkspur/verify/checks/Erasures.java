@@ -23,7 +23,8 @@ final class Erasures {
                     P31, order.states().stream().anyMatch(state -> state.order().getErased()) ? 1 : 0);
             for (State state : order.states()) {
                 // Before any restore, only an erasure can have taken an amended address.
-                if (state.order().getErased() || (state.order().getMayBeErased() && Recoveries.timelineIn(state.order()) == 0)) {
+                if (state.order().getErased()
+                        || (state.order().getMayBeErased() && Recoveries.timelineIn(state.order()) == 0)) {
                     checkCause(order, state.first(), requests, terms, findings);
                     checkRest(order, state.first(), findings);
                 } else if (!state.order().getBasketLost() && !state.order().getMayBeErased()) {

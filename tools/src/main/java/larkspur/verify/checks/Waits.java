@@ -94,8 +94,7 @@ final class Waits {
                         request.getOrdersList().stream()
                                 .flatMap(shown -> named(new Sighting(shown, request), wait).stream())
                                 .anyMatch(shown -> !isPassed(shown));
-                    case 409 ->
-                        !Amendments.isRefused(request) && end != null && !end.isCalledOff();
+                    case 409 -> !Amendments.isRefused(request) && end != null && !end.isCalledOff();
                     default -> request.getProblem().equals("no_such_wait");
                 })
                 .findFirst()
