@@ -920,4 +920,4 @@ A second reader accepts these, and **tightened** the last: any order could be ca
 | `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
 
-A second reader accepts `checkKeys` and `World.insist` from their diffs, and did not compare the other three.
+A second reader accepts these from their diffs, except that it did not compare `GrowthTest`. `ClientKeysTest` keeps its bounds to the millisecond, and `SealedReplicasTest` and `SealedCopies` ask for more.
