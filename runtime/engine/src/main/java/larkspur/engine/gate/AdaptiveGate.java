@@ -388,8 +388,8 @@ public final class AdaptiveGate implements Gate {
                         }
                         silence.unsent(watch());
                     }
-                    // The watch stays unanswered, which is all that OutageDetector asks.
                     case FAILED -> {
+ silence.failed();
                         if (traits.hashes().length > 0) {
                             failingKind.failed(traits, now);
                         }

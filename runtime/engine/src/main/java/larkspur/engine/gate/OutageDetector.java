@@ -27,6 +27,15 @@ final class OutageDetector {
     private static final double MAX_PATIENCE_NANOS = 10e9;
     private static final double PATIENCE_STEP = 0.005;
 
+    /**
+     * A provider that has failed no call may stand still for this long, as in a collection. Its calls then stay in flight, since each
+     * one that waits in the stored queue costs a node three times as much, and a busy node never works that queue off.
+     */
+    private static final long LONGEST_HICCUP_NANOS = 300_000_000;
+
+    /** An operation is busy if its calls follow each other more closely than this. */
+    private static final long BUSY_GAP_NANOS = 2_000_000;
+
     /** As an outage begins only slow answers are left. Learning from every one, patience would outgrow the silence. */
     private static final long SAMPLE_NANOS = 10_000_000;
 
@@ -86,6 +95,8 @@ final class OutageDetector {
     /** When the present run was first found overdue. Its answers may then have been lying unread on this node. */
     private long overdueSince = NOT_SILENT;
 
+    private boolean hasFailedSinceAnswer;
+
     /**
      * @param vouchedFor is asked, with the time, whether the provider says that the operation works
      * @param onSilence is told the time whenever a silence begins
@@ -140,6 +151,11 @@ final class OutageDetector {
         }
     }
 
+    /** A call has failed. Its watch stays unanswered. */
+    void failed() {
+        hasFailedSinceAnswer = true;
+    }
+
     /** Returns the length of the silence that this answer ends, or zero. */
     long answered(Watch watch, long sentAt, boolean sample, boolean probe, long now) {
         // Most answers come after that of a later call. Their watches say nothing new, and are not fetched from memory.
@@ -151,8 +167,8 @@ final class OutageDetector {
             answeredCall = Math.max(answeredCall, watch.call);
             answeredFirst = Math.max(answeredFirst, watch.first);
         }
-        unansweredOrders = 0;
-        unsentCalls = 0;
+        hasFailedSinceAnswer = false;
+ unansweredOrders = 0; unsentCalls = 0;
         unsentFirsts = 0;
 
         long latency = now - sentAt;
@@ -214,7 +230,7 @@ final class OutageDetector {
             return;
         }
         overdueSince = overdueSince == NOT_SILENT ? now : overdueSince;
-        if (now - overdueSince < readingNanos.getAsLong()) {
+        if (now - overdueSince < readingNanos.getAsLong() || mayBeAHiccup(now)) {
             return;
         }
         if (canBeExcused() && vouchedFor.test(now)) {
@@ -224,6 +240,14 @@ final class OutageDetector {
             onSilence.accept(now);
         }
         overdueSince = NOT_SILENT;
+    }
+
+    /** An operation that is slow anyway has been given that time already. One with few calls leaves the node the CPU for a queue. */
+    private boolean mayBeAHiccup(long now) {
+        long overdueNanos = now - overdueSince;
+        return !hasFailedSinceAnswer
+                && overdueNanos + patienceNanos < LONGEST_HICCUP_NANOS
+                && (judgedFirsts - answeredFirst - RUN) * BUSY_GAP_NANOS > overdueNanos;
     }
 
     private boolean hasRunOfFirsts() {

@@ -53,6 +53,32 @@ class OutageDetectorTest {
         assertThat(detector.lengthNanos(740 * MILLI)).isEqualTo(40 * MILLI);
     }
 
+    @Test
+    void aQuickProviderMayStandStillForAMoment() {
+        answerQuicklyUntil(10_000);
+ sendEachMilli(10_000, 10_100);
+
+        assertThat(detector.holds(Lane.FIRST, 10_100 * MILLI)).isFalse();
+        sendEachMilli(10_100, 10_300);
+ assertThat(detector.holds(Lane.FIRST, 10_300 * MILLI)).isFalse();
+        assertThat(detector.lengthNanos(10_500 * MILLI)).isEqualTo(400 * MILLI);
+    }
+
+    @Test
+    void aQuickProviderThatFailsItsCallsIsNoticedAtOnce() {
+        answerQuicklyUntil(10_000);
+ sendEachMilli(10_000, 10_100);
+        detector.failed();
+
+        assertThat(detector.holds(Lane.FIRST, 10_100 * MILLI)).isTrue();
+    }
+
+    private void answerQuicklyUntil(long endMillis) {
+        for (long sentAt = 0; sentAt < endMillis * MILLI; sentAt += 10 * MILLI) {
+            detector.answered(detector.watch(Lane.FIRST, sentAt), sentAt, true, false, sentAt + MILLI);
+        }
+    }
+
     /** The run's last call is answered after 800 ms. */
     private void raiseFalseAlarm(long fromMillis) {
         Watch last = sendRun(fromMillis).getLast();
@@ -63,7 +89,11 @@ class OutageDetectorTest {
     }
 
     private List<Watch> sendRun(long fromMillis) {
-        return LongStream.range(fromMillis, fromMillis + OutageDetector.RUN)
+        return sendEachMilli(fromMillis, fromMillis + OutageDetector.RUN);
+ }
+
+ private List<Watch> sendEachMilli(long fromMillis, long endMillis) {
+ return LongStream.range(fromMillis, endMillis)
                 .mapToObj(millis -> detector.watch(Lane.FIRST, millis * MILLI))
                 .toList();
     }
