@@ -2,9 +2,9 @@ package larkspur.intake.keys;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyEpoch;
@@ -20,8 +20,8 @@ public final class DatedKeys {
     /** Below every date. */
     static final long NO_DATE = -1;
 
-    private static final Pattern UUID_V7 =
-            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+    /** A UUIDv7, where {@code x} is any hexadecimal digit, and {@code y} one from 8 to b. */
+    private static final String UUID_V7 = "xxxxxxxx-xxxx-7xxx-yxxx-xxxxxxxxxxxx";
 
     /** Where a key's date is not known: how far the clock that made it may have been ahead of its order's stamp. */
     private static final Duration CLOCK_LEAD = Duration.ofHours(1);
@@ -34,15 +34,17 @@ public final class DatedKeys {
     /** Whether a key that the shard doesn't know is dated no later than one that it has dropped. */
     static boolean mayBeDropped(Transaction tx, String key) {
         long droppedDate = KeyEpochs.droppedDate(tx);
-        return droppedDate != NO_DATE && isDated(key) && millisOf(key) <= droppedDate;
+        long millis = droppedDate == NO_DATE ? NO_DATE : dateIn(key);
+        return millis != NO_DATE && millis <= droppedDate;
     }
 
     /** Adds the key's date to its new row, which has its stamp. */
     static KeyRow.Builder withDate(KeyRow.Builder row, String key) {
-        if (!isDated(key)) {
+        long millis = dateIn(key);
+        if (millis == NO_DATE) {
             return row.setUndated(true);
         }
-        long aheadMillis = millisOf(key) - Stamps.millis(row.getStamp());
+        long aheadMillis = millis - Stamps.millis(row.getStamp());
         return aheadMillis > FURTHEST_AHEAD.toMillis()
                 ? row.setDatedFarAhead(true)
                 : row.setDateFromStampMillis(aheadMillis);
@@ -50,7 +52,8 @@ public final class DatedKeys {
 
     /** Runs a look-up of this key's row. If the key is dated, that skips the sealed files whose keys all have other dates. */
     static Optional<KeyRow> lookUp(Transaction tx, String key, Supplier<Optional<KeyRow>> lookUp) {
-        return isDated(key) ? tx.readingBetween(millisOf(key), millisOf(key), lookUp) : lookUp.get();
+        long millis = dateIn(key);
+        return millis == NO_DATE ? lookUp.get() : tx.readingBetween(millis, millis, lookUp);
     }
 
     /** The same for a key of which only some version of its row is at hand. All have the same date, or none that is known. */
@@ -94,13 +97,21 @@ public final class DatedKeys {
         }
     }
 
-    /** Every order passes here, and the version's digit spares most other keys the pattern. */
-    private static boolean isDated(String key) {
-        return key.startsWith("-7", 13) && UUID_V7.matcher(key).matches();
-    }
-
-    /** The first twelve hexadecimal digits, which a hyphen divides after the eighth. */
-    private static long millisOf(String uuid) {
-        return Long.parseLong(uuid, 0, 8, 16) << 16 | Long.parseLong(uuid, 9, 13, 16);
+    /** A UUIDv7's first twelve digits, or {@link #NO_DATE} for any other key. Every order passes here, so it uses no pattern. */
+    private static long dateIn(String key) {
+        if (key.length() != UUID_V7.length()) {
+            return NO_DATE;
+        }
+        for (int at = 0; at < key.length(); at++) {
+            char wanted = UUID_V7.charAt(at);
+            char found = key.charAt(at);
+            boolean fits = wanted == 'x'
+                    ? HexFormat.isHexDigit(found)
+                    : wanted == 'y' ? "89abAB".indexOf(found) >= 0 : found == wanted;
+            if (!fits) {
+                return NO_DATE;
+            }
+        }
+        return HexFormat.fromHexDigitsToLong(key, 0, 8) << 16 | HexFormat.fromHexDigits(key, 9, 13);
     }
 }

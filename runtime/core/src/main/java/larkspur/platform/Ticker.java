@@ -1,11 +1,8 @@
 package larkspur.platform;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +30,6 @@ public final class Ticker {
         APPLY
     }
 
-    private static final List<Phase> PHASES = List.of(Phase.values());
     /** A tick may come this part of a period early, to join a peer's. Of any two nodes, one is then near enough to the other. */
     private static final double MOST_EARLY = 0.5;
     /** After joining, the next tick waits this part of a period longer, so that the peer's batch comes first even if a little late. */
@@ -43,8 +39,13 @@ public final class Ticker {
 
     private final Loop loop;
     private final Supplier<Duration> period;
-    private final Map<Phase, List<Job>> requested = new EnumMap<>(Phase.class);
-    private final List<Job> running = new ArrayList<>();
+    /** By phase. */
+    private final Requested[] requested =
+            Stream.generate(Requested::new).limit(Phase.values().length).toArray(Requested[]::new);
+
+    private final Runnable tick = this::tick;
+    private final Runnable runHurried = this::runHurried;
+    private int requestedJobs;
     private boolean scheduled;
     private boolean hurrying;
     private boolean hurryingAll;
@@ -62,9 +63,6 @@ public final class Ticker {
         this.loop = loop;
         this.period = period;
         this.nextNanos = loop.nanoTime();
-        for (Phase phase : PHASES) {
-            requested.put(phase, new ArrayList<>());
-        }
     }
 
     /** The period of the latest tick. */
@@ -111,7 +109,7 @@ public final class Ticker {
     private void runHurriedSoon() {
         if (!hurrying) {
             hurrying = true;
-            loop.execute(this::runHurried);
+            loop.execute(runHurried);
         }
     }
 
@@ -123,9 +121,9 @@ public final class Ticker {
             timer.cancel();
             tick();
         } else {
-            run(Phase.SEAL, false);
-            run(Phase.COMMIT, all);
-            run(Phase.FLUSH, all);
+            queueOf(Phase.SEAL).run(false);
+            queueOf(Phase.COMMIT).run(all);
+            queueOf(Phase.FLUSH).run(all);
         }
     }
 
@@ -133,58 +131,89 @@ public final class Ticker {
         scheduled = true;
         long wait = nextNanos - loop.nanoTime();
         if (wait > 0) {
-            timer = loop.schedule(Duration.ofNanos(wait), this::tick);
+            timer = loop.schedule(Duration.ofNanos(wait), tick);
         } else {
-            loop.execute(this::tick);
+            loop.execute(tick);
         }
     }
 
     private void tick() {
         timer = null;
-        if (hasWork()) {
+        if (requestedJobs > 0) {
             wantedNanos = period.get().toNanos();
             periodNanos = Math.max(wantedNanos, wantedByPeers());
             nextNanos = loop.nanoTime() + periodNanos + (joining ? (long) (GRACE * periodNanos) : 0);
-            PHASES.forEach(phase -> run(phase, true));
+            for (Requested jobs : requested) {
+                jobs.run(true);
+            }
         }
         joining = false;
         scheduled = false;
-        if (hasWork()) {
+        if (requestedJobs > 0) {
             schedule();
         }
     }
 
-    private void run(Phase phase, boolean all) {
-        queueOf(phase).removeIf(job -> (all || job.hurried) && running.add(job));
-        for (Job job : running) {
-            job.waiting = false;
-            job.hurried = false;
-            job.work.run();
-        }
-        running.clear();
+    @SuppressWarnings("EnumOrdinal")
+    private Requested queueOf(Phase phase) {
+        return requested[phase.ordinal()];
     }
 
-    private boolean hasWork() {
-        for (List<Job> jobs : requested.values()) {
-            if (!jobs.isEmpty()) {
-                return true;
+    /** One phase's jobs, oldest first. They are a chain, since this runs a dozen times in a tick and finds the CPU's caches cold. */
+    private final class Requested {
+        private @Nullable Job first;
+        private @Nullable Job last;
+
+        void add(Job job) {
+            requestedJobs++;
+            job.next = null;
+            if (last == null) {
+                first = job;
+            } else {
+                last.next = job;
+            }
+            last = job;
+        }
+
+        /** A job that is requested meanwhile waits for the next run. */
+        void run(boolean all) {
+            Job oldest = first;
+            first = null;
+            last = null;
+            Job firstDue = null;
+            Job lastDue = null;
+            for (Job job = oldest, next; job != null; job = next) {
+                next = job.next;
+                requestedJobs--;
+                if (all || job.hurried) {
+                    job.next = null;
+                    firstDue = firstDue == null ? job : firstDue;
+                    if (lastDue != null) {
+                        lastDue.next = job;
+                    }
+                    lastDue = job;
+                } else {
+                    add(job);
+                }
+            }
+            for (Job job = firstDue, next; job != null; job = next) {
+                next = job.next;
+                job.waiting = false;
+                job.hurried = false;
+                job.work.run();
             }
         }
-        return false;
-    }
-
-    private List<Job> queueOf(Phase phase) {
-        return requested.computeIfAbsent(phase, _ -> new ArrayList<>());
     }
 
     /** Work that runs once in a tick, however often it was requested. */
     public final class Job {
-        private final List<Job> queue;
+        private final Requested queue;
         private final Runnable work;
+        private @Nullable Job next;
         private boolean waiting;
         private boolean hurried;
 
-        private Job(List<Job> queue, Runnable work) {
+        private Job(Requested queue, Runnable work) {
             this.queue = queue;
             this.work = work;
         }

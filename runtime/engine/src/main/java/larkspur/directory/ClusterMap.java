@@ -33,6 +33,7 @@ public final class ClusterMap {
     private String cluster = ClusterId.NONE;
     private List<Era> eras = List.of();
     private Settings settings = Settings.getDefaultInstance();
+    private int clusterVersion;
     private long version;
     private ShardMap shardMap;
     /** Negative until it has been counted. */
@@ -60,6 +61,11 @@ public final class ClusterMap {
 
     public Settings settings() {
         return settings;
+    }
+
+    /** See {@link ClusterVersion#in}. Each order asks a dozen times. */
+    public int clusterVersion() {
+        return clusterVersion;
     }
 
     public long version() {
@@ -299,6 +305,7 @@ public final class ClusterMap {
 
     void put(Settings changed) {
         settings = changed;
+        clusterVersion = ClusterVersion.in(changed);
         version = Math.max(version, changed.getVersion());
     }
 

@@ -110,6 +110,9 @@ final class Followers {
      * not, while a majority can go on without it. Nor is one that takes too long.
      */
     Room room(Room own, boolean leaderIsShort) {
+        if (own == Room.ROOM_ENOUGH && allHaveRoom()) {
+            return own;
+        }
         List<Integer> voters = group.members().getVotersList();
         List<Room> rooms = Stream.concat(
                         Stream.of(own),
@@ -130,6 +133,15 @@ final class Followers {
             return Room.ROOM_BEING_MADE;
         }
         return rooms.contains(Room.ROOM_NONE) && !majorityHasRoom ? Room.ROOM_NONE : own;
+    }
+
+    private boolean allHaveRoom() {
+        for (Follower follower : followers.values()) {
+            if (follower.room != Room.ROOM_ENOUGH) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isWorthWaitingFor(int node, boolean leaderIsShort) {

@@ -366,7 +366,10 @@ final class LeaderStore implements Store {
         boolean ran = false;
         while (!waiting.isEmpty() && isReady(waiting.element())) {
             ran = true;
-            waiting.remove().tasks.forEach(Runnable::run);
+            // A loop of its own, since in forEach this call would share its profile with all others.
+            for (Runnable task : waiting.remove().tasks) {
+                task.run();
+            }
         }
         if (canSeal()) {
             requestSeal.run();

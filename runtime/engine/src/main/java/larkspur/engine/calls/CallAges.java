@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * node's calls in flight would stall it for milliseconds. The kinds come from the calls, so a new operation needs no code here.
  */
 final class CallAges {
-    /** A call may be given an age that is this much too high. */
-    private static final int COHORT_MILLIS = 32;
+    /** A call may be given an age that is this much too high. Ages are shown in seconds, and each cohort costs a change of a tree. */
+    private static final int COHORT_MILLIS = 256;
 
     /** Calls of one kind that were asked for at about the same time. */
     static final class Cohort {

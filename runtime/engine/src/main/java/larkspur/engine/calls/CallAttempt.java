@@ -245,7 +245,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void end(Answer answer, boolean lookedUp) {
-        context.handover().answered(task.number, answer);
+        if (!store.isCurrent()) {
+            context.handover().answered(task.number, answer);
+        }
         if (answer instanceof Provider.Decided(Verdict verdict) && !lookedUp) {
             context.answered().note(Objects.requireNonNull(origin));
             context.lateCalls().forget(task);

@@ -389,7 +389,7 @@ public final class AdaptiveGate implements Gate {
                         silence.unsent(watch());
                     }
                     case FAILED -> {
- silence.failed();
+                        silence.failed();
                         if (traits.hashes().length > 0) {
                             failingKind.failed(traits, now);
                         }

@@ -168,7 +168,8 @@ final class OutageDetector {
             answeredFirst = Math.max(answeredFirst, watch.first);
         }
         hasFailedSinceAnswer = false;
- unansweredOrders = 0; unsentCalls = 0;
+        unansweredOrders = 0;
+        unsentCalls = 0;
         unsentFirsts = 0;
 
         long latency = now - sentAt;

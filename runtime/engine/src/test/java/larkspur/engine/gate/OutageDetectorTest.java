@@ -56,18 +56,18 @@ class OutageDetectorTest {
     @Test
     void aQuickProviderMayStandStillForAMoment() {
         answerQuicklyUntil(10_000);
- sendEachMilli(10_000, 10_100);
+        sendEachMilli(10_000, 10_100);
 
         assertThat(detector.holds(Lane.FIRST, 10_100 * MILLI)).isFalse();
         sendEachMilli(10_100, 10_300);
- assertThat(detector.holds(Lane.FIRST, 10_300 * MILLI)).isFalse();
+        assertThat(detector.holds(Lane.FIRST, 10_300 * MILLI)).isFalse();
         assertThat(detector.lengthNanos(10_500 * MILLI)).isEqualTo(400 * MILLI);
     }
 
     @Test
     void aQuickProviderThatFailsItsCallsIsNoticedAtOnce() {
         answerQuicklyUntil(10_000);
- sendEachMilli(10_000, 10_100);
+        sendEachMilli(10_000, 10_100);
         detector.failed();
 
         assertThat(detector.holds(Lane.FIRST, 10_100 * MILLI)).isTrue();
@@ -90,10 +90,10 @@ class OutageDetectorTest {
 
     private List<Watch> sendRun(long fromMillis) {
         return sendEachMilli(fromMillis, fromMillis + OutageDetector.RUN);
- }
+    }
 
- private List<Watch> sendEachMilli(long fromMillis, long endMillis) {
- return LongStream.range(fromMillis, endMillis)
+    private List<Watch> sendEachMilli(long fromMillis, long endMillis) {
+        return LongStream.range(fromMillis, endMillis)
                 .mapToObj(millis -> detector.watch(Lane.FIRST, millis * MILLI))
                 .toList();
     }
