@@ -29,7 +29,7 @@ def soak(cluster: Cluster, days: int, options: list[str]) -> None:
     times = ["--archive-after=2m", "--key-window=1m", "--erase-within=1m", "--backup-keep=1m"]
     places = [f"--archive={archive}", f"--backup={backup}", f"--shards={SHARDS}"]
     old_orders.make(cluster, 0, RATE * DAY_SECONDS * days // 5, True, [*places, *times, *options])
-    held = []
+    held, late = [], []
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, RATE, days * DAY_SECONDS, "after-sales")
         began = time.monotonic()
@@ -38,19 +38,23 @@ def soak(cluster: Cluster, days: int, options: list[str]) -> None:
             time.sleep(max(0, began + day * DAY_SECONDS - time.monotonic()))
             rows = [size_of(folder) for folder in cluster.stores(0).glob("orders-*/rows")]
             held.append(sum(rows))
+            late.append(max(cluster.metric("larkspur_purge_age_ratio")))
             bases = sum(size_of(folder) for folder in backup.glob("*/*/*/bases"))
             print(
                 f"day {day}, {fault}: rows {held[-1] >> 10} KiB, bases {bases >> 10} KiB, archive {size_of(archive) >> 10} KiB,"
-                f" resident {max(cluster.resident_mib())} MiB",
+                f" resident {max(cluster.resident_mib())} MiB, last purge {late[-1]:.2f} of erase-within ago",
                 flush=True,
             )
         print(f"{load.result()['accepted']:,} orders")
     old_orders.check(cluster)
     if max(held[DAYS_UNTIL_LEVEL:], default=0) > MOST_GROWTH * max(held[:DAYS_UNTIL_LEVEL]):
         raise AssertionError("the nodes' rows have gone on growing")
+    if max(late) > 1:
+        raise AssertionError("a purge has been late")
     for step in (["down"], ["restore", f"--from={backup}"], ["up"], ["recover", "--replay"]):
         cluster.run(*step)
     old_orders.check(cluster)
+    print("PASS: the soak run")
 
 
 def strike(cluster: Cluster, day: int) -> str:

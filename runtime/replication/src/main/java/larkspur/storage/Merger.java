@@ -58,6 +58,9 @@ final class Merger {
     private final AtomicLong wholeAsked = new AtomicLong();
 
     private volatile long wholeDone;
+    /** A seal that takes this file does all that was asked. While cuts come faster than they are sealed, no job ever takes all files. */
+    private volatile @Nullable SortedFile newestWhenAsked;
+
     /** So that a seal which seems to fit, and does not, can't keep the merges that make room from their turn. */
     private volatile boolean sealHasFailed;
 
@@ -86,7 +89,9 @@ final class Merger {
     }
 
     void mergeAll() {
-        if (files.files().size() > 1) {
+        List<SortedFile> all = files.files();
+        if (all.size() > 1) {
+            newestWhenAsked = all.getFirst();
             wholeAsked.incrementAndGet();
             consider();
         }
@@ -253,12 +258,14 @@ final class Merger {
                 return;
             }
             long askedBefore = wholeAsked.get();
+            SortedFile newestAsked = newestWhenAsked;
             List<SortedFile> all = files.files();
             Job job = claim(choice);
             boolean done = false;
             try {
                 done = !job.inputs.isEmpty() && tryToDo(job);
-                if (done && job.inputs.containsAll(all)) {
+                boolean sealsAllAsked = job.cut != Cut.NONE && newestAsked != null && job.inputs.contains(newestAsked);
+                if (done && (sealsAllAsked || job.inputs.containsAll(all))) {
                     wholeDone = askedBefore;
                 }
             } catch (Corruption damage) {

@@ -24,6 +24,9 @@ public record Sealing(Map<Integer, SealedTable> tables, long cutBytes, int runsT
     /** An erasure rewrites whole files, while each open file costs a descriptor. */
     private static final int FILES_IN_A_CUT = 6;
 
+    /** A file costs four syncs and a round trip in a repair, however small it is. Only cuts that have been scaled down come near this. */
+    private static final int LEAST_FILE_BYTES = 128 << 10;
+
     public Sealing {
         tables = Map.copyOf(tables);
     }
@@ -31,7 +34,7 @@ public record Sealing(Map<Integer, SealedTable> tables, long cutBytes, int runsT
     /** With the other sizes in their usual proportions. */
     public static Sealing of(Map<Integer, SealedTable> tables, long cutBytes) {
         return new Sealing(
-                tables, cutBytes, USUAL_RUNS_TO_GATHER, Math.clamp(cutBytes / FILES_IN_A_CUT, 1, Integer.MAX_VALUE));
+                tables, cutBytes, USUAL_RUNS_TO_GATHER, Math.clamp(cutBytes / FILES_IN_A_CUT, LEAST_FILE_BYTES, Integer.MAX_VALUE));
     }
 
     /** The bytes of the file's blocks that belong to these tables. */

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import larkspur.platform.Disk;
@@ -17,9 +19,14 @@ import larkspur.platform.StorageFailure;
 import larkspur.storage.Corruption;
 import larkspur.storage.Cut;
 import larkspur.storage.Database;
+import larkspur.storage.Draft;
+import larkspur.storage.Effect;
+import larkspur.storage.Merges;
 import larkspur.storage.NotCached;
+import larkspur.storage.Position;
 import larkspur.storage.Rows;
 import larkspur.storage.Sealing;
+import larkspur.storage.SortedEngine;
 import larkspur.storage.Span;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +160,28 @@ class SealedFilesTest {
             store.cut(Cut.SEAL);
             assertThat(sealedNames(disk)).isNotEqualTo(before);
             store.checkAllRows();
+        }
+    }
+
+    @Test
+    void aPurgeEndsThoughThereIsAlwaysAnotherCutToSeal() {
+        Queue<Runnable> merges = new ArrayDeque<>();
+        Rows rows = new Rows(new SortedEngine(
+                        disk, new Merges(merges::add, merges::add, _ -> false), Diary.sealing(Long.MAX_VALUE, 9000))
+                .open(FOLDER, () -> {}));
+        Draft draft = new Draft(rows);
+        for (int cut = 1; cut <= 8; cut++) {
+            Cut.SEAL.begin(draft);
+            draft.write(Effect.Kind.INSERT, Diary.entry(1, cut), Diary.row(Diary.FINISHED, 0, new byte[0]));
+            var _ = draft.seal();
+            draft.commit(new Position(1, cut));
+            rows.checkpointNow();
+            if (cut == 3) {
+                rows.database().mergeAll();
+            } else if (cut > 3) {
+                merges.remove().run();
+                assertThat(rows.database().hasMergedAll()).isEqualTo(cut >= 6);
+            }
         }
     }
 
