@@ -30,6 +30,27 @@ We kept the archive's format, and removed the costs that grew. So the sweep and 
 - It waits half a second between steps while the loop has no headroom, unless a disk is filling or the next sweep is due. The first version lacked that last condition, and fell behind for good in a soak run on starved cores.
 - It runs at least daily, where it ran every 56 hours. The nodes then hold at most eight days, and not 9.3.
 
+## The bytes of a whole life
+
+`bench/aged/Grow.java` now plays the week's end too: the orders' deletes, the notes of departures and the keys. It drives the real engine at an eighth of a shard's size, and writes the rows that intake would.
+I had estimated that leaving adds 600 to 700 bytes to the 866 of the first day. It added about 1,000, and about 2,400 once one order in fifty was refunded within five days.
+
+The refunds were the surprise. A changed order is sealed again with the day of its change, so every file of every later day held a few rows of the day that was leaving. Each sweep then rewrote the whole week.
+
+| Option | Verdict |
+|---|---|
+| Put sealed files into the archive as they are, and drop them by name | It needs exact cuts, so a replica without room could not go on. Both formats would need their own second copies, moves, erasures and searches for good, so the five walkers would become ten. It would save only the deletes, about 60 bytes |
+| One effect that deletes a range of keys up to a time | It needs no exact cuts, and saves the same 60 bytes. But every layer of storage would have to read a time from each row, and a restore has no rules to do that with |
+| Leave half-empty files as they are, until their last row goes | An erasure of an archived order would have to find its hidden row, and the deletes would be rewritten every hour meanwhile |
+| **Keep the deletes, and arrange for them to empty whole files** | Chosen. No format changes, and a replica whose files differ only rewrites more |
+
+1. **Late rows get a run of their own** at each gathering. Only those small runs are rewritten as their rows leave.
+2. **A sweep ends where a run ends,** and begins when that run is due. If a run is longer than the sweeps' period, it is taken in parts as before, so no order stays longer than it did.
+3. **Keys [expire where they are](keeping-keys.md#keys-now-expire-where-they-are),** and are not moved.
+4. **Deletes of sealed rows wait for the next cut.** They used to make the replica merge all its own files about fifty times in a sweep.
+5. **A quiet shard compresses its checkpoints.** In a sale it still does not, so a sale costs no more CPU.
+6. **Emptied files go together,** with one new list of runs and not one for each.
+
 ## The sweep for erased data
 
 An index names no outdated copy, and no file that a crash has left or that somebody has put back. That is why the sweep read everything.
@@ -45,7 +66,7 @@ A sweep still lists every file. It reads one only if the listing shows another v
 A file gets its summary when it is shelved. Those of earlier releases get theirs at their first reading.
 
 A recovery that finds the note of a later order has the sweep erase all of that customer's earlier ones. Seed 9717031 showed such an order change long after it had left the nodes, with no note and no event, since its own erasure had got a 503 and was lost.
-The sweep for old orders now erases it first, in the ordinary way.
+The sweep for old orders now erases it first, in the ordinary way. That cause is confirmed: the seed fails at the parent of a943596e, and passes there with only this change, which then erases the very order that the failure names.
 
 ## What was measured
 

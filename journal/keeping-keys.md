@@ -45,3 +45,21 @@ after 73 s.
 
 The first version of `GrowthTest` with an archive sold without a pause, and the orders on the nodes kept rising: 810, then 1,925
 four windows later. The simulated archive writes batches of 1,500 bytes and can't keep up with 200 orders/s, so the test sells in bursts.
+
+## Keys now expire where they are
+
+Moving a key when its order left cost a read, a delete and an insert, and the new row was then checkpointed, merged, sealed and gathered like the first. [That was too dear](archiving-sealed-orders.md#the-bytes-of-a-whole-life) for the goal of 1,000 bytes in an order's life.
+
+| Option | Verdict |
+|---|---|
+| Put the period into the key's name, and drop whole periods | Each new order with an undated key would look into nine tables |
+| Mark the keys whose orders stay behind, and delete all other old ones | Recall and three paths of recovery put orders back, and one forgotten mark could charge twice |
+| Delete a key at a fixed age, if its order has left | Simplest, and within the manual's promise. But an order that leaves late would lose its key at once, where it now has a window |
+| **Sweep the old keys, and look for their orders in the same transaction** | Chosen |
+
+Each epoch notes the newest stamp that has been archived. The next epoch sweeps the keys up to that stamp, which lie in the oldest sealed files. It reads the same buckets' orders of those times, which are nearly none, and deletes each key that has no order there and is due.
+An order that leaves after its stamp has been noted writes the time into its key, so it too gets its window. So keys last as long as they did.
+
+- **A sweep skips the newer sealed files, and so may see a key's hidden older row.** If that key has expired and been used again, deleting it would take the new order's key. So each candidate is read again by its name.
+- **The first version never dropped a key on the simulation's engine.** A step was given up at its first miss of the cache, and tried again from the start at the next beat. It now goes on after each fetch, as a request does.
+- Epochs' tables stay for the keys that earlier releases have moved, and empty by themselves. Release 0.5.0 finds a key that was left in place, but never deletes it.

@@ -119,9 +119,20 @@ One pinned node with 12 million orders took 700 orders/s of `flash`, while its f
 - `SealedFilesTest` compares every kind of read with a model, through late changes, erasures and deleted ranges, and requires a follower that checkpoints and purges at other times to end with the same files.
   It also cuts the power, fails a call and fills the disk at each step of a gathering.
 - `SealedReplicasTest` has a group of three with lost disks, damaged files and a node that is given away in its absence. `SealingIT` has real nodes.
-- Seeds of 32 billion seal every few orders, beside all the other faults but flipped bits. Of 275, none failed. In 215 of them the files were compared at the end: the replicas of 322 stores had the same, and those of 27 did not.
-  I looked at the counts of files in ten of the 27. In most, the replica with more sealed files also had more unmerged ones, which fits one that has not pruned yet. I did not wait for a purge to see them become alike,
-  and don't know why 23 of the 27 came from the last 100 seeds. A check that purges and then compares would settle both.
+- Seeds of 32 billion seal every few orders, beside all the other faults but flipped bits. At the end each waits for a purge, and requires all replicas' files to hold the same rows.
+
+### Why replicas' files differed
+
+In the first 215 seeds, the replicas of 27 of 349 stores ended with different files. Those were compared at once, and only by name. I took 100 seeds of the same range, and compared both names and rows before and after a purge.
+
+| | Stores with sealed files | Whose names differ | Whose rows differ |
+|---|---|---|---|
+| At the end of the seed | 167 | 33 | Not compared, since replicas checkpoint at different times |
+| After a purge | 145 | 2 | 0 |
+
+So nearly all had only not pruned yet. In the other two I listed the files' rows. Each replica had the same live rows, and one or two had an extra hidden version of a key that had been deleted and then written again, as its order came back from the archive and left once more.
+A replica that prunes between the delete and the write drops the old version, and one that merges both first never sees the delete. The unit test had missed that, since no deleted key ever came back in it.
+It is no bug: the version stays hidden, an erasure or the next delete takes it, and until then a repair may copy one more file. So step 5 above holds only for rows that don't come back.
 
 ## What I nearly got wrong
 
@@ -133,10 +144,8 @@ One pinned node with 12 million orders took 700 orders/s of `flash`, while its f
 
 ## What is left
 
-- **Orders still leave for the archive row by row** ([why](archiving-sealed-orders.md)). By my estimate their deletes, their keys' moves and the files that a sweep only half empties add 600 to 700 bytes to an order's life, which `Grow` does not count.
-  Deletes also make the merge policy merge the replica's own files whole, long before the next cut. Counting dead rows by table would end that. To drop whole runs, a cut must be exact and not advice: a replica that has lost one would have to fetch its peers' files.
+- **Orders leave for the archive with their run, but each still costs a delete.** [That entry](archiving-sealed-orders.md#the-bytes-of-a-whole-life) has the bytes.
 - **Open files have no bound but the history that a node leads.** A file that no read has used between two seals is closed, but a list of a customer with few orders asks every run. That is about 2,500 descriptors and mappings for a week at the normal load.
   Without an archive it reaches Linux's older default of 65,530 mappings after about half a year, at 2 TB a node. The cure is a cache of open files, and gathering old days into months.
 - **A new leader opens its sealed files on demand,** off the loop. Lists wait for that, as do orders whose keys are not UUIDv7s. Nobody has timed it on a slow disk.
-- **Late changes widen their files' span of time,** so the read of one old order may look into each later run in which its customer has orders. A filter of the late rows' whole keys would end that.
-- **One damaged sealed file still takes its replica out** until all the others have been read through, and three replicas with different damaged files stop their shard. They could fetch just that file, and go on serving.
+- **Late changes widen the span of time of hourly files,** so the read of one old order may look into each of today's runs in which its customer has orders. A gathering puts them into a run of their own.

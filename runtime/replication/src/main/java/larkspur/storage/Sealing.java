@@ -34,7 +34,10 @@ public record Sealing(Map<Integer, SealedTable> tables, long cutBytes, int runsT
     /** With the other sizes in their usual proportions. */
     public static Sealing of(Map<Integer, SealedTable> tables, long cutBytes) {
         return new Sealing(
-                tables, cutBytes, USUAL_RUNS_TO_GATHER, Math.clamp(cutBytes / FILES_IN_A_CUT, LEAST_FILE_BYTES, Integer.MAX_VALUE));
+                tables,
+                cutBytes,
+                USUAL_RUNS_TO_GATHER,
+                Math.clamp(cutBytes / FILES_IN_A_CUT, LEAST_FILE_BYTES, Integer.MAX_VALUE));
     }
 
     /** The bytes of the file's blocks that belong to these tables. */

@@ -65,6 +65,34 @@ class SealingTest {
         });
     }
 
+    /** The key is written again before any merge has seen its delete, so its first row stays hidden in an old file. */
+    @Test
+    void aKeyThatHasExpiredAndBeenUsedAgainIsNotSweptForItsFirstOrder() {
+        List<String> ids = BeyondARestoreTest.outcome(PLAN, SEALING, shop -> {
+            shop.world.fleet.setKeyWindow(Duration.ofSeconds(10));
+            Exchange.Builder order =
+                    shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast());
+            order.getPlaceBuilder().setKey("undated");
+            Exchange first = shop.ask(order);
+            shop.idle(20);
+            ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(2)));
+            ArchiveTest.awaitOrdersOnNodes(shop, 0);
+            ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofDays(1)));
+            shop.world.simulation.runUntil(
+                    () -> !shop.world.fleet.leaders().rows().containsKey('k'), Duration.ofMinutes(1));
+            String second = shop.decide(ArchiveTest.again(first)).getOrders(0).getId();
+
+            shop.idle(60);
+
+            return List.of(
+                    first.getOrders(0).getId(),
+                    second,
+                    shop.decide(ArchiveTest.again(first)).getOrders(0).getId());
+        });
+
+        assertThat(ids.get(2)).isEqualTo(ids.get(1)).isNotEqualTo(ids.get(0));
+    }
+
     private static Exchange.Builder dated(Shop shop, long millis) {
         Exchange.Builder order =
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().getLast());
@@ -130,6 +158,7 @@ class SealingTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @ValueSource(longs = {2_080_000_000_011L, 2_080_000_000_015L})
     void everyPromiseHolds(long seed) {
         SeedsTest.assertPassed(Run.of(seed));
     }
