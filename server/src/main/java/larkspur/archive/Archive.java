@@ -118,6 +118,9 @@ public final class Archive {
      * @param backup the store for second copies, or {@link StoreAddress#NONE}
      */
     public void follow(ArchiveSettings next, StoreAddress backup) {
+        if (next.store().lacksKeys() && !settings.isOn()) {
+            return;
+        }
         boolean moved = !next.store().equals(settings.store());
 
         settings = next;

@@ -22,6 +22,11 @@ public record StoreAddress(String place, String endpoint, String region, String 
         return endpoint.toLowerCase(Locale.ROOT).replaceFirst("/+$", "");
     }
 
+    /** A node that has just joined knows a bucket's place before the cluster's settings bring its keys. */
+    public boolean lacksKeys() {
+        return place.contains("://") && (accessKey.isBlank() || secretKey.isBlank());
+    }
+
     public ObjectStore open() {
         return openTrusting(Trust.SYSTEM);
     }

@@ -148,7 +148,7 @@ public final class Backup {
         destination = null;
         renewWorkers();
         changedNanos = world.loop().nanoTime();
-        if (settings.isOn()) {
+        if (settings.isOn() && !settings.store().lacksKeys()) {
             open(settings.store());
             tryUntilUsable(segments, Duration.ofSeconds(1));
         }

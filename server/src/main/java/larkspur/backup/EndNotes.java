@@ -1,5 +1,8 @@
 package larkspur.backup;
 
+import larkspur.engine.transactions.EventMarks;
+import larkspur.replication.RestoredStore;
+import larkspur.backup.v1.LogSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -17,6 +20,9 @@ import larkspur.backup.v1.ChainState;
 final class EndNotes {
     private static final Duration PERIOD = Duration.ofSeconds(3);
 
+    /** A larger entry is not worth decoding. */
+    private static final int MOST_BYTES_OF_CLOCKS = 1024;
+
     private final Destination to;
     private final LedGroup group;
     private final BooleanSupplier isLive;
@@ -29,8 +35,7 @@ final class EndNotes {
     private boolean busy;
     private boolean lastWriteFailed;
 
-    /** The row's own entry is shipped too, and must not call for another. */
-    private long markedIndex;
+    private boolean hasUnmarkedWork;
 
     EndNotes(Destination to, LedGroup group, BooleanSupplier isLive) {
         this.to = to;
@@ -76,7 +81,7 @@ final class EndNotes {
             return;
         }
         notedNanos = to.loop().nanoTime();
-        mark(chain, segment, stored);
+        mark(chain, segment);
         if (busy) {
             return;
         }
@@ -94,15 +99,23 @@ final class EndNotes {
         });
     }
 
-    /** From now on the group writes to no store that lacks this segment. */
-    void mark(Chain chain, long segment, ChainState stored) {
-        if (isLive.getAsBoolean()
-                && group.fence().isWorking()
-                && stored.getLastWrite().getIndex() > markedIndex) {
+    /** Call it with each segment that has been stored. */
+    void count(LogSegment segment) {
+        hasUnmarkedWork = hasUnmarkedWork || segment.getEntriesList().stream().anyMatch(EndNotes::isWork);
+    }
+
+    /** A mark is a write, which wakes a dormant group and has it save its clocks. If those called for another mark, it would never rest. */
+    private static boolean isWork(LogSegment.Entry entry) {
+        return entry.getBytes().size() > MOST_BYTES_OF_CLOCKS
+                || !RestoredStore.writesOnly(
+                        entry.getBytes(), key -> key.equals(StoreMark.KEY) || EventMarks.KEYS.contains(key));
+    }
+
+    /** From now on the group writes to no store that lacks this segment, which is the last that has been counted. */
+    void mark(Chain chain, long segment) {
+        if (hasUnmarkedWork && isLive.getAsBoolean() && group.fence().isWorking()) {
             StoreMark.write(group.store(), to, chain, segment);
-            markedIndex = Long.MAX_VALUE;
-            group.store()
-                    .whenCommitted(() -> markedIndex = group.store().lastWrite().getIndex());
+            hasUnmarkedWork = false;
         }
     }
 

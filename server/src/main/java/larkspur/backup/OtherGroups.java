@@ -1,5 +1,7 @@
 package larkspur.backup;
 
+import java.util.List;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
@@ -10,15 +12,46 @@ import larkspur.replication.GroupId;
  * What a restore needs of the cluster's other groups before it takes one group's chain. All methods block.
  *
  * @param restorable the founding groups that this node has seen a base of in the store
+ * @param waited for how long this leader has been shipping
  */
-record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable) {
+record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable, Duration waited) {
+    /**
+     * If each node of a larger cluster read every group's folder, the store's calls would grow with the square of the cluster. So its nodes
+     * take the word of the first group, unless that keeps them waiting for too long.
+     */
+    private static final int MOST_GROUPS_FOR_EACH_NODE_TO_READ = 24;
+
+    private static final Duration PATIENCE_WITH_FIRST_GROUP = Duration.ofMinutes(1);
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+    private static final int WAITED_FOR_A_PAUSE = 30;
+
+    /** Between two tries. The first bases of a large store take hours. */
+    static Duration pauseAfter(Duration waited) {
+        return Duration.ofMillis(
+                Math.clamp(waited.toMillis() / WAITED_FOR_A_PAUSE, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
+    }
+
     /** @param lastSplit the highest shard whose split the chain rests on, or 0 */
     boolean allow(int timeline, int lastSplit) throws IOException {
         return haveBases() && haveReached(timeline) && haveSplitsThrough(lastSplit);
     }
 
     private boolean haveBases() throws IOException {
-        for (GroupId group : Restore.groupsOf(shape)) {
+        List<GroupId> groups = Restore.groupsOf(shape);
+        if (groups.size() > MOST_GROUPS_FOR_EACH_NODE_TO_READ
+                && !own.group().equals(groups.getFirst())
+                && !restorable.containsAll(groups)) {
+            if (own.beside(groups.getFirst())
+                    .syncedLatest()
+                    .filter(OtherGroups::hasFoundAll)
+                    .isPresent()) {
+                restorable.addAll(groups);
+            } else if (waited.compareTo(PATIENCE_WITH_FIRST_GROUP) < 0) {
+                return false;
+            }
+        }
+        for (GroupId group : groups) {
             if (!restorable.contains(group) && own.beside(group).syncedLatest().isEmpty()) {
                 return false;
             }
@@ -28,6 +61,11 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable)
     }
 
     /** A shard's groups are restored in the latest timeline that all of them have. */
+    private static boolean hasFoundAll(RestorePoint point) {
+        return point.state().hasWholeInTimeline()
+                && point.state().getWholeInTimeline() == point.chain().fence().timeline();
+    }
+
     private boolean haveReached(int timeline) throws IOException {
         for (String name : shape.getGroupsList()) {
             if (!name.equals(own.group().name())

@@ -89,6 +89,7 @@ final class Shipper {
 
     private boolean stopped;
     private long liveNanos;
+    private final long beganNanos;
 
     Shipper(Destination to, LedGroup group, LogTail tail) {
         this.to = to;
@@ -107,6 +108,7 @@ final class Shipper {
         this.upkeep = new ChainUpkeep(to, folder, group.fence().range(), age);
         this.coveredNanos = to.loop().nanoTime();
         this.liveNanos = coveredNanos;
+        this.beganNanos = coveredNanos;
         to.loop().execute(this::advance);
         group.fence().onChange(() -> {
             if (chain == null) {
@@ -313,7 +315,8 @@ final class Shipper {
             return;
         }
         seekingOthers = true;
-        OtherGroups others = new OtherGroups(folder, to.shape().get(), to.restorable());
+        Duration waited = Duration.ofNanos(to.loop().nanoTime() - beganNanos);
+        OtherGroups others = new OtherGroups(folder, to.shape().get(), to.restorable(), waited);
         // A chain that goes on from a fork has its split sought anyway.
         int split = stored.hasBase() ? storedSplit : 0;
         to.segments().run(() -> others.allow(sought.fence().timeline(), split), allowed -> {
@@ -324,7 +327,7 @@ final class Shipper {
                 advance();
             } else {
                 // Waiting orders make segments far more often than the others need to be read.
-                to.loop().schedule(PERIOD.dividedBy(4), () -> seekingOthers = false);
+                to.loop().schedule(OtherGroups.pauseAfter(waited), () -> seekingOthers = false);
             }
         });
     }
@@ -552,7 +555,7 @@ final class Shipper {
                             .complain("the last segment of %s is missing from %s. Is it mounted?"
                                     .formatted(group.id(), to.files()));
                     if (number > 0) {
-                        ends.mark(into, number - 1, stored);
+                        ends.mark(into, number - 1);
                     }
                     giveUpChain();
                 }
@@ -601,6 +604,7 @@ final class Shipper {
         busy = false;
         nextSegment++;
         ends.see(stored);
+        ends.count(segment);
         stored = segment.getState();
         coveredNanos = coveredThen;
         release();

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -78,6 +79,14 @@ public final class RestoredStore implements AutoCloseable {
             }
         }
         return values;
+    }
+
+    /** Whether an entry writes nothing but these rows, beside the note of itself that each write has. */
+    public static boolean writesOnly(ByteString entry, Predicate<ByteString> keys) {
+        return entry.isEmpty()
+                || Effects.decode(entry).stream()
+                        .map(effect -> effect.key().toByteString())
+                        .allMatch(keys.or(LastWriteRow.KEY::equals));
     }
 
     /** Whether the entry forks a shard of this number or a higher one. */

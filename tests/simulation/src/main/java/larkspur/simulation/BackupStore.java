@@ -43,6 +43,7 @@ final class BackupStore implements ObjectStore {
     private final Set<Integer> barred = new HashSet<>();
     private final Map<Object, String> uploads = new LinkedHashMap<>();
     private BooleanSupplier withholdsParts = () -> false;
+    private long calls;
     private int mounts;
     private Trouble trouble = Trouble.NONE;
     private List<String> refused = List.of();
@@ -239,7 +240,13 @@ final class BackupStore implements ObjectStore {
         names.forEach(files::remove);
     }
 
+    /** How many calls it has had. */
+    long calls() {
+        return calls;
+    }
+
     private void requireUp() throws IOException {
+        calls++;
         if (trouble == Trouble.DOWN) {
             throw new IOException("the backup's store is down");
         }
