@@ -14,6 +14,7 @@ final class FileCursor implements RowCursor {
     private @Nullable Block block;
     private int sectionNumber;
     private int blockNumber;
+    private boolean isSealedList;
 
     FileCursor(SortedFile file, int age, @Nullable Key to, BlockPool blocks) {
         this.file = file;
@@ -34,6 +35,7 @@ final class FileCursor implements RowCursor {
 
     @Override
     public boolean seek(Key from, long head, OptionalLong prefixHash) {
+        isSealedList = prefixHash.isPresent() && SealedName.is(file.name);
         sectionNumber = file.sectionOf(from, head);
         Section section = sectionNumber < 0 ? null : file.sections[sectionNumber];
         if (section == null
@@ -76,7 +78,11 @@ final class FileCursor implements RowCursor {
             block = blocks.take();
         }
         blockNumber = number;
-        file.load(section, number, block);
+        if (isSealedList) {
+            file.loadShared(section, number, block);
+        } else {
+            file.load(section, number, block);
+        }
         return true;
     }
 

@@ -47,6 +47,11 @@ public final class IndexCache {
     private long issued;
     private int hand;
 
+    /** A paged index reads through its file, so whoever opens a sealed file needs both. */
+    final OpenFiles sealedFiles = new OpenFiles(OpenFiles.USUAL_COUNT);
+
+    final RecentBlocks recentBlocks = new RecentBlocks();
+
     public IndexCache(long budgetBytes) {
         mostWholeBytes = budgetBytes / PARTS_FOR_WHOLE_INDEXES;
         mostSlots = Math.clamp((budgetBytes - mostWholeBytes) / PAGE_BYTES, 1, 1 << SLOT_BITS);
