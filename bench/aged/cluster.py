@@ -15,7 +15,7 @@ from typing import Any
 TOOLS = Path(os.environ.get("TOOLS", Path(__file__).resolve().parents[2] / "larkspur")).resolve()
 
 
-def wait_for(condition: Callable[[], object], seconds: float = 900) -> float:
+def wait_for(condition: Callable[[], object], seconds: float = 900, pause: float = 0.1) -> float:
     """Returns how long it took."""
     began = time.monotonic()
     while time.monotonic() - began < seconds:
@@ -24,7 +24,7 @@ def wait_for(condition: Callable[[], object], seconds: float = 900) -> float:
                 return time.monotonic() - began
         except OSError:
             pass
-        time.sleep(0.1)
+        time.sleep(pause)
     raise TimeoutError(f"still waiting after {seconds} s")
 
 

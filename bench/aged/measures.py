@@ -106,7 +106,7 @@ def rejoin(cluster: Cluster, node: int) -> Figures:
     wanted = {shard: index for (holder, shard), index in cluster.indexes("commit_index").items() if holder == 0}
     began = time.monotonic()
     cluster.start(node)
-    wait_for(lambda: all(cluster.indexes("commit_index").get((node, shard), -1) >= at for shard, at in wanted.items()), 3600)
+    wait_for(lambda: all(cluster.indexes("commit_index").get((node, shard), -1) >= at for shard, at in wanted.items()), 3600, 0.5)
     seconds = time.monotonic() - began
     written = int(Path(f"/proc/{cluster.pid(node)}/io").read_text().split("write_bytes: ")[1].split()[0]) // MIB
     return {"seconds": round(seconds, 1), "written_mib": written, "mib_a_second": round(written / seconds)}
@@ -121,10 +121,11 @@ def away(cluster: Cluster, rate: int, seconds: int) -> Figures:
 
 
 def rebuild(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
-    """The last node loses its disk."""
+    """The last node loses its disk, and its peers' files are not in the page cache."""
     node = len(cluster.nodes()) - 1
     cluster.stop(node, signal.SIGKILL)
     shutil.rmtree(cluster.nodes()[node]["data_dir"])
+    cluster.evict()
     return rejoin(cluster, node)
 
 
@@ -199,19 +200,50 @@ def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:
     }
 
 
-def restore(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
-    """Restores the backup that the measure `backup` has made."""
+def restore(cluster: Cluster, rate: int, seconds: int, options: tuple[str, ...] = ()) -> Figures:
+    """Kills all nodes in the last second of a load, and restores the backup that the measure `backup` has made. Times count from the start of that."""
+    with ThreadPoolExecutor() as threads:
+        load = threads.submit(cluster.load, rate, seconds, "plain")
+        goal = old_orders.accepted(cluster) + rate * (seconds - 1)
+        wait_for(lambda: load.done() or old_orders.accepted(cluster) >= goal)
+        for node in range(len(cluster.nodes())):
+            cluster.stop(node, signal.SIGKILL)
     cluster.run("down")
     for node in cluster.nodes():
         shutil.rmtree(node["data_dir"])
+    began = time.monotonic()
     figures: Figures = {}
-    for step in (["restore", f"--from={cluster.folder / 'backup'}"], ["up"], ["recover", "--replay"]):
-        began = time.monotonic()
-        cluster.run(*step)
-        figures[f"{step[0]}_seconds"] = round(time.monotonic() - began, 1)
-    return {**figures, "rows_mib": size_of(cluster.stores(0)) // MIB}
+
+    def note(name: str) -> None:
+        figures[name] = round(time.monotonic() - began, 1)
+
+    cluster.run("restore", f"--from={cluster.folder / 'backup'}", *options)
+    note("restored_s")
+    figures["copied_mib"] = size_of(cluster.stores(0)) // MIB
+    cluster.run("up")
+    with ThreadPoolExecutor() as threads:
+        recovery = threads.submit(cluster.run, "recover", "--no-replay")
+        wait_for(lambda: all(shard["phase"] == "open" for shard in cluster.ask("/v1/recovery")["shards"]))
+        note("open_s")
+        figures["undecided"] = sum(shard["undecided"] for shard in cluster.ask("/v1/recovery")["shards"])
+        load = threads.submit(cluster.load, rate, 10, "plain")
+        wait_for(lambda: not any(next(cluster.stores(node).glob("*/rows/absent.list"), None) for node in range(len(cluster.nodes()))), 3600)
+        note("whole_s")
+        recovery.exception()
+    cluster.run("recover", "--replay")
+    result = load.result()
+    return {
+        **figures,
+        "rows_mib": size_of(cluster.stores(0)) // MIB,
+        "then_not_accepted": result["offered"] - result["accepted"],
+        "then_p99_ms": result["latency"]["accept"]["p99_ms"],
+    }
+
+
+def restore_early(cluster: Cluster, rate: int, seconds: int) -> Figures:
+    return restore(cluster, rate, seconds, ("--open-early",))
 
 
 ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
-    each.__name__: each for each in (start, sale, reads, export, away, rebuild, archive, erase, backup, restore)
+    each.__name__: each for each in (start, sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
 }

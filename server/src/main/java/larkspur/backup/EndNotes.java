@@ -1,8 +1,5 @@
 package larkspur.backup;
 
-import larkspur.engine.transactions.EventMarks;
-import larkspur.replication.RestoredStore;
-import larkspur.backup.v1.LogSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -12,6 +9,9 @@ import java.util.function.BooleanSupplier;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainEnd;
 import larkspur.backup.v1.ChainState;
+import larkspur.backup.v1.LogSegment;
+import larkspur.engine.transactions.EventMarks;
+import larkspur.replication.RestoredStore;
 
 /**
  * Notes every few seconds how far a chain has got, since no segment shows that later ones are gone. The group's row tells the next leader, and a file

@@ -1,8 +1,8 @@
 package larkspur.backup;
 
-import java.util.List;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import larkspur.backup.v1.ClusterShape;
@@ -28,8 +28,8 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable,
 
     /** Between two tries. The first bases of a large store take hours. */
     static Duration pauseAfter(Duration waited) {
-        return Duration.ofMillis(
-                Math.clamp(waited.toMillis() / WAITED_FOR_A_PAUSE, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
+        return Duration.ofMillis(Math.clamp(
+                waited.toMillis() / WAITED_FOR_A_PAUSE, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
     }
 
     /** @param lastSplit the highest shard whose split the chain rests on, or 0 */

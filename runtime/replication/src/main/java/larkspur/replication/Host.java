@@ -65,7 +65,7 @@ final class Host {
         this.balancer = new LeaderBalancer(machine, loads);
         this.leadershipPacer = new LeadershipPacer(pulse, machine.loop().load(), balancer);
         this.limits = limits;
-        this.copyPace = new CopyPace(machine.loop().load(), limits.snapshotBytesPerSecond());
+        this.copyPace = new CopyPace(machine.loop().load(), loads::ownWork, limits.snapshotBytesPerSecond());
         this.log = log;
         this.pressure = new DiskPressure(machine, limits, pulse, log);
         this.commit = new GroupCommit(machine, log, pulse);

@@ -81,6 +81,7 @@ final class NodeLoads {
     private final Loop loop;
     private final LoadMonitor monitor;
     private final Network network;
+    private double ownWork;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Samples delays = lastingSamples();
     private final Samples busyPercents = lastingSamples();
@@ -126,6 +127,7 @@ final class NodeLoads {
                 .setSentNanos(now)
                 .build();
         busyPercents.add(Math.round(100 * own.getBusyShare()));
+        ownWork = work;
         idleFrom = work > 0 ? now + IDLE_AFTER.toNanos() : idleFrom;
         if (now - idleFrom >= 0) {
             return;
@@ -189,6 +191,11 @@ final class NodeLoads {
 
     private static Samples lastingSamples() {
         return new Samples((int) LASTING.toSeconds() * REPORTS_A_SECOND);
+    }
+
+    /** See {@link LoadReport#getWork}. */
+    double ownWork() {
+        return ownWork;
     }
 
     /** Whether this node is at most a little slow, and only because work queues for its CPU. */

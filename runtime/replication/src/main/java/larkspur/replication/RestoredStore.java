@@ -1,12 +1,12 @@
 package larkspur.replication;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import larkspur.platform.Disk;
 import larkspur.replication.v1.Fork;
 import larkspur.storage.Corruption;

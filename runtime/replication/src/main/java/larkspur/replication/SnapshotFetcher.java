@@ -1,6 +1,6 @@
 package larkspur.replication;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -406,7 +406,7 @@ final class SnapshotFetcher {
             if (unanswered == null || !request.equals(unanswered.getChunkRequest())) {
                 return;
             }
-            byte[] data = chunk.getData().toByteArray();
+            ByteString data = chunk.getData();
             boolean garbled = Checksum.of(data) != chunk.getCrc32C();
             if (garbled) {
                 LOG.warn("A chunk of {} from node {} failed its checksum", replica.name(), source);
@@ -416,20 +416,20 @@ final class SnapshotFetcher {
                 return;
             }
             heardAt = host.pulse.now();
-            fetchedBytes += data.length;
+            fetchedBytes += data.size();
             host.spares.noteUse();
             Manifest.File file = manifest.getFiles(request.getFile());
             useDisk(Set::of, () -> {
                 host.snapshotWorker.run(() -> write(file, request.getOffset(), data), () -> {});
-                fetched.put(file, request.getOffset() + data.length);
+                fetched.put(file, request.getOffset() + data.size());
                 fetchFile(request.getFile());
             });
         }
 
         /** Syncs each chunk, so that the log's own sync never queues behind a whole file. */
-        private void write(Manifest.File file, long offset, byte[] data) {
+        private void write(Manifest.File file, long offset, ByteString data) {
             try (Disk.File out = disk.open(folder + "/" + file.getName())) {
-                out.write(offset, ByteBuffer.wrap(data));
+                out.write(offset, data.asReadOnlyByteBuffer());
                 out.sync();
             } catch (StorageFailure failure) {
                 failedWrite.set(failure);

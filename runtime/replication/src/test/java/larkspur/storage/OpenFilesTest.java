@@ -31,13 +31,15 @@ class OpenFilesTest {
         try (FileDisk disk = new FileDisk(folder)) {
             List<Disk.File> files = openAll(disk);
 
-            IntStream.range(0, 4).parallel().forEach(thread -> new SplittableRandom(thread)
-                    .ints(3000, 0, FILES)
-                    .forEach(number -> {
-                        assertThat(files.get(number).read(0, 1)).containsExactly(number);
-                        // Only the loop asks this.
-                        var _ = thread == 0 && files.get(number).isCached(0, 1);
-                    }));
+            IntStream.range(0, 4)
+                    .parallel()
+                    .forEach(thread -> new SplittableRandom(thread)
+                            .ints(3000, 0, FILES)
+                            .forEach(number -> {
+                                assertThat(files.get(number).read(0, 1)).containsExactly(number);
+                                // Only the loop asks this.
+                                var _ = thread == 0 && files.get(number).isCached(0, 1);
+                            }));
 
             assertThat(descriptors()).isBetween(1L, (long) MOST_OPEN);
             assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
