@@ -500,3 +500,39 @@ test("a shopper refuses one challenge and gives other cards, and approves the ne
   await answer("Confirm payment", "Yes, approve it");
   await until(async () => (await orders()).filter((order) => order.charge === "charged").length === 2);
 });
+
+test("a shopper takes what is in stock, and pays only for that", async (context) => {
+  const stock = (units) =>
+    fetch(`${cluster.file.warehouse_url}/sim/stock/BLUE-TEAPOT`, { method: "PUT", body: JSON.stringify({ units }) });
+  await stock(0);
+  context.after(() => stock(null));
+  const { shop, orders } = await openShop();
+  await button(shop, "One more: Stoneware mug").click();
+  await place(shop);
+  await sees(listOf(shop), "BLUE-TEAPOT is sold out. We have set the rest aside");
+  await inspect(shop, "shop-shortage");
+  assert.deepEqual(await cluster.payments((await orders())[0].id), ["authorize"]);
+
+  await button(listOf(shop), "Send me the rest").click();
+  await sees(listOf(shop), "You were charged $12.50");
+  await listOf(shop).getByText("Details and history").click();
+  await sees(listOf(shop), "It was placed for $46.50");
+  assert.deepEqual(
+    (await orders())[0].lines.map((line) => line.quantity),
+    [0, 1],
+  );
+});
+
+test("a shopper cancels in the grace period, and the hold is released", async () => {
+  const { shop, orders } = await openShop();
+  await shop.getByLabel("Send it").selectOption("minute");
+  await place(shop);
+  await sees(listOf(shop), "It goes on by");
+  await inspect(shop, "shop-grace");
+  await button(listOf(shop), "Cancel order").click();
+  await button(listOf(shop), "Yes, cancel it").click();
+  await sees(listOf(shop), "Your order is cancelled.");
+
+  await until(async () => (await orders())[0].hold === "none");
+  assert.deepEqual(await cluster.payments((await orders())[0].id), ["authorize", "void"]);
+});

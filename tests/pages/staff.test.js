@@ -217,7 +217,13 @@ test("an analyst finds an order that waits for her, and can pass only her own wa
   const listed = (names) => until(() => !search || search.query("SELECT name FROM open_waits") === names);
   await listed("fraud");
 
-  const page = await consoleOf("fay", "read pass:fraud", `orders/cy/${placed.id}`);
+  const page = await consoleOf("fay", "read pass:fraud", "waits/seller");
+  await sees(page, "No order is in a wait named seller.");
+  await page.getByLabel("Name of the wait").fill(" Fraud ");
+  await button(page, "Find").click();
+  await sees(page, "before stock");
+  await inspect(page, "staff-open-waits");
+  await page.getByRole("link", { name: placed.id }).click();
   await sees(page, "The wait grace ran out of time");
   assert.equal(await button(page, "Pass seller…").count(), 0);
   await button(page, "Pass fraud…").click();

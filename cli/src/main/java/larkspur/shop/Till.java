@@ -1,5 +1,9 @@
 package larkspur.shop;
 
+import larkspur.client.WaitTerms;
+import larkspur.client.Amendment;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,13 +19,15 @@ import larkspur.client.OrderClient;
 import larkspur.client.Placement;
 import larkspur.transport.HttpResponse;
 
-/** Prices a basket, and places, cancels or refunds its order. The browser says only what, and how many. */
+/** Prices a basket, and places, amends, cancels or refunds its order. The browser says only what, and how many. */
 record Till(OrderClient orders, Switches simulators) {
     private static final Map<String, String> TOKENS =
             Map.of("good", "tok_demo", "declined", "tok_decline_demo", "challenged", "tok_challenge");
     private static final Checkout SHOPPER_IS_THERE = Checkout.of(null, Duration.ofMinutes(5), 3);
 
-    static final List<Product> PRODUCTS = List.of(
+    private static final WaitTerms GRACE = WaitTerms.of("grace", WaitTerms.Before.SHIPPING, Duration.ofMinutes(1), WaitTerms.Then.PASS);
+
+static final List<Product> PRODUCTS = List.of(
             new Product("BLUE-TEAPOT", "Blue teapot", 3400),
             new Product("STONEWARE-MUG", "Stoneware mug", 1250),
             new Product("JASMINE-TEA", "Jasmine tea", 875));
@@ -30,7 +36,7 @@ record Till(OrderClient orders, Switches simulators) {
     record Product(String sku, String name, long price) {}
 
     /** The key is the checkout's. The page changes it only when the shopper starts a new order, so none is bought twice. */
-    record Basket(String key, List<Item> items, String name, String card, boolean undeliverable) {}
+    record Basket(String key, List<Item> items, String name, String card, boolean undeliverable, boolean grace) {}
 
     record Item(String sku, int quantity) {}
 
@@ -50,12 +56,15 @@ record Till(OrderClient orders, Switches simulators) {
                         "Springfield",
                         basket.undeliverable() ? "00000" : "12345",
                         "US"));
-        Placement placement;
+        if (basket.card().equals("challenged")) { order = order.withPayment(SHOPPER_IS_THERE); }
+ if (basket.grace()) { order = order.withWaits(GRACE); }
+ if (basket.items().size() > 1) { order = order.withOnShortage(Duration.ofMinutes(5)); }
+ Placement placement;
         try {
             placement = orders.place(
                     customer,
                     basket.key(),
-                    basket.card().equals("challenged") ? order.withPayment(SHOPPER_IS_THERE) : order);
+                    order);
         } catch (ClientException e) {
             if (e.problem().code().equals("key_reused")) {
                 return Json.problem(
@@ -98,7 +107,17 @@ record Till(OrderClient orders, Switches simulators) {
                 orders.refundRest(customer, receipt.order(), "return"), "There is nothing to refund on this order.");
     }
 
-    HttpResponse pay(String customer, Payment payment) throws IOException, InterruptedException {
+    /** The demo has no tax or freight. A real shop would price the rest here, and send its new adjustments too. */
+ HttpResponse acceptShortage(String customer, Receipt receipt) {
+   String tooLate = "Sorry, this order is no longer waiting for that.";
+   Order order = orders.read(customer, receipt.order()).orElse(null);
+   if (order == null || order.shortLines().isEmpty()) { return Json.problem(409, tooLate); }
+   List<Integer> quantities = order.lines().stream().map(Line::quantity).collect(Collectors.toCollection(ArrayList::new));
+   order.shortLines().forEach(lacking -> quantities.set(lacking.line(), lacking.available()));
+   return answer(orders.pass(customer, order.id(), "shortage", Amendment.ofQuantities(quantities)), tooLate);
+ }
+
+ HttpResponse pay(String customer, Payment payment) throws IOException, InterruptedException {
         String tooLate = "This order is no longer waiting for that.";
         return switch (payment.answer()) {
             case "good_card", "declined_card" ->

@@ -3,7 +3,7 @@ import { askShopper } from "./bank.js";
 import { newKey, request } from "./http.js";
 
 const RENEW_MS = 60_000;
-const PATHS = { cancel: "/api/cancellations", refund: "/api/refunds" };
+const PATHS = { cancel: "/api/cancellations", refund: "/api/refunds", accept: "/api/acceptances" };
 
 export class OrderFrame {
   element = Object.assign(document.createElement("iframe"), { title: "Your orders" });
@@ -33,7 +33,7 @@ export class OrderFrame {
     });
   }
 
-  /** Takes a shopper's wish to cancel, to pay or to be refunded to the shop's server, and tells the page if it was not granted. */
+  /** Takes a shopper's wish to cancel, to pay, to take what is in stock or to be refunded to the shop's server, and tells the page if it was not granted. */
   async #passOn({ ask, order }, origin) {
     const body = ask in PATHS ? { order } : { order, key: newKey(), answer: await askShopper(ask) };
     if (body.answer === "") {
@@ -54,7 +54,7 @@ export class OrderFrame {
       this.showing &&= node === this.node;
       [this.node, this.#guest, this.#sentAt, this.#loading] = [node, guest, Date.now(), !this.showing];
       this.element.contentWindow.location.replace(
-        `${node}/orders#token=${token}&offer=cancel,refund,pay&orders=${this.#listed}`,
+        `${node}/orders#token=${token}&offer=cancel,refund,pay,accept&orders=${this.#listed}`,
       );
     }
   }

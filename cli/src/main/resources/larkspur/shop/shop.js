@@ -103,21 +103,21 @@ addEventListener("pointerdown", ({ target }) => {
 
 async function buy(event) {
   event.preventDefault();
-  const { key, state, quantities, name, card, address } = checkout.now;
+  const { key, state, quantities, name, card, address, grace } = checkout.now;
   const items = Object.entries(quantities)
     .filter(([, quantity]) => quantity > 0)
     .map(([sku, quantity]) => ({ sku, quantity }));
   if (placing || state === "placed" || items.length === 0) {
     return;
   }
-  const basket = { key, items, name, card, undeliverable: address === "nowhere" };
+  const basket = { key, items, name, card, undeliverable: address === "nowhere", grace: grace === "minute" };
   [placing, answer] = [true, null];
   checkout.send();
   document.querySelector("#place").focus();
   draw();
   try {
     await request("/api/orders", { method: "POST", body: basket });
-    checkout.settle(key, { state: "placed", quantities, name, card, address });
+    checkout.settle(key, { state: "placed", quantities, name, card, address, grace });
     showOrdersSoon();
   } catch (failure) {
     // A refusal fences off only the tries that the shop has passed on. One that has yet to reach it would look like a new press.
@@ -195,6 +195,8 @@ function checkoutForm() {
         <select name="card">${option("card", "good", "One that works")}${option("card", "declined", "One that is declined")}${option("card", "challenged", "With 3-D Secure")}</select></label>
       <label class="field"><span>Address</span>
         <select name="address">${option("address", "home", "1 High Street")}${option("address", "nowhere", "Out of reach")}</select></label>
+        <label class="field"><span>Send it</span>
+          <select name="grace">${option("grace", "none", "At once")}${option("grace", "minute", "In a minute")}</select></label>
     </div>
     </fieldset>
     <div class="row">

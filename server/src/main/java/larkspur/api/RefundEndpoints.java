@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import larkspur.intake.v1.Reply;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,11 +16,8 @@ import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import tools.jackson.core.JsonGenerator;
 
-/** Lists the whole cluster's refunds that are pending or have failed. The cursor is a place among the orders' keys, so it outlasts a split. */
+/** Lists the whole cluster's refunds that are pending or have failed. */
 final class RefundEndpoints {
-    /** Of thousands of shards most have none, so a page ends after this long even if it is not full. */
-    private static final Duration LONG_ENOUGH = Duration.ofSeconds(1);
-
     private final Loop loop;
     private final Shards shards;
     private final Cluster cluster;
@@ -43,78 +41,23 @@ final class RefundEndpoints {
                     "Refunds are listed from cluster version %d. Finish the upgrade first."
                             .formatted(Feature.REFUND_LISTS.firstVersion()));
         }
-        Page page = new Page(call, status, call.query().limit());
-        ByteString from = placeOf(call.query().text("cursor"));
-        return () -> page.fillFrom(from);
+        return ShardWalk.of(loop, shards, call, "refunds", new Refunds(status));
     }
 
-    private static ByteString placeOf(String cursor) {
-        try {
-            ByteString place = cursor.isEmpty()
-                    ? OrderKeys.startOf(0)
-                    : ByteString.copyFrom(Base64.getUrlDecoder().decode(cursor));
-            if (place.size() < Short.BYTES) {
-                throw Problem.badCursor();
-            }
-            return place;
-        } catch (IllegalArgumentException _) {
-            throw Problem.badCursor();
-        }
-    }
-
-    private final class Page {
-        private final Call call;
-        private final String status;
-        private final int limit;
-        private final long beganNanos = loop.nanoTime();
-        private final List<UnpaidRefund> refunds = new ArrayList<>();
-        private final List<Integer> unanswered = new ArrayList<>();
-
-        Page(Call call, String status, int limit) {
-            this.call = call;
-            this.status = status;
-            this.limit = limit;
+    private record Refunds(String status) implements ShardWalk.Source<UnpaidRefund> {
+        @Override
+        public Request.Builder request(ByteString from, int limit) {
+            return Request.newBuilder().setListUnpaidRefunds(ListUnpaidRefunds.newBuilder().setFailed(status.equals("failed")).setFrom(from).setLimit(limit));
         }
 
-        void fillFrom(ByteString from) {
-            int shard = shards.map().shardOf(OrderSearches.bucketOf(from));
-            ListUnpaidRefunds.Builder list = ListUnpaidRefunds.newBuilder()
-                    .setFailed(status.equals("failed"))
-                    .setFrom(from)
-                    .setLimit(limit - refunds.size());
-            shards.ask(
-                    shard,
-                    Request.newBuilder().setListUnpaidRefunds(list),
-                    Duration.ZERO,
-                    _ -> {
-                        unanswered.add(shard);
-                        goOn(OrderKeys.startOf(shards.map().rangeOf(shard).end()));
-                    },
-                    reply -> {
-                        refunds.addAll(reply.getUnpaidRefunds().getRefundsList());
-                        goOn(reply.getUnpaidRefunds().getNext());
-                    });
-        }
+        @Override
+        public List<UnpaidRefund> entries(Reply reply) { return reply.getUnpaidRefunds().getRefundsList(); }
 
-        private void goOn(ByteString next) {
-            if (next.equals(OrderKeys.END)) {
-                answer("");
-            } else if (refunds.size() >= limit || loop.nanoTime() - beganNanos >= LONG_ENOUGH.toNanos()) {
-                answer(Base64.getUrlEncoder().withoutPadding().encodeToString(next.toByteArray()));
-            } else {
-                loop.execute(() -> fillFrom(next));
-            }
-        }
+        @Override
+        public ByteString next(Reply reply) { return reply.getUnpaidRefunds().getNext(); }
 
-        private void answer(String nextCursor) {
-            call.ok(json -> {
-                Json.objects(json, "refunds", refunds, this::write);
-                Json.text(json, "next_cursor", nextCursor);
-                Json.numbers(json, "unanswered_shards", unanswered);
-            });
-        }
-
-        private void write(JsonGenerator json, UnpaidRefund refund) {
+        @Override
+        public void write(JsonGenerator json, UnpaidRefund refund) {
             OrderRef order = new OrderRef(refund.getOrder());
             json.writeStringProperty("id", refund.getId())
                     .writeStringProperty("customer", order.customer())

@@ -5,6 +5,7 @@ import { deadLetters } from "./console/dead-letters.js";
 import { attention } from "./console/health.js";
 import { latency } from "./console/latency.js";
 import { nodes } from "./console/nodes.js";
+import { openWaits } from "./console/open-waits.js";
 import { orderSearch } from "./console/order-search.js";
 import { overview } from "./console/overview.js";
 import { author, badge, notice } from "./console/parts.js";
@@ -17,7 +18,7 @@ import { html, render } from "./lit-html.js";
 
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
 const VIEWS = new Map(
-  Object.entries({ overview, nodes, latency, "dead-letters": deadLetters, refunds, orders: orderSearch, actions }),
+  Object.entries({ overview, nodes, latency, "dead-letters": deadLetters, waits: openWaits, refunds, orders: orderSearch, actions }),
 );
 
 /** A node waits a second for each node and shard. One that takes this much longer than a round is frozen or cut off. */

@@ -71,7 +71,7 @@ export function receipt(order) {
   const row = (what, amount) =>
     html`<div class="row spread"><span>${what}</span><span>${money(amount, order.currency)}</span></div>`;
   const lines = order.lines.map((line, index) =>
-    row(html`${line.quantity} × <bdi>${line.sku}</bdi>${shortage(order, index)}`, line.quantity * line.unit_price),
+    row(html`${line.quantity > 0 ? `${line.quantity} ×` : "Dropped:"} <bdi>${line.sku}</bdi>${shortage(order, index)}`, line.quantity * line.unit_price),
   );
   const adjustments = order.adjustments?.map((each) =>
     row(html`${label(each.kind)} <bdi class="quiet">${each.label}</bdi>`, each.amount),
@@ -79,6 +79,7 @@ export function receipt(order) {
   return html`<dl class="facts">
     <dt>Items</dt>
     <dd>${lines.length ? lines : "No longer on record"}${adjustments}${adjustments && row("Total", order.total)}</dd>
+    ${"original_total" in order ? html`<dt>Changed</dt><dd>It was placed for ${money(order.original_total, order.currency)}</dd>` : ""}
     ${refunds(order)}
     <dt>Ship to</dt>
     <dd>${order.ship_to ? address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`) : "No longer on record"}</dd>

@@ -5,7 +5,7 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { awaits, isFinal, mayChange, openWait, standing } from "./wording.js";
+import { awaits, isFinal, isShortage, mayChange, openWait, standing } from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -86,7 +86,7 @@ function askingShop(order) {
   const said =
     !shown &&
     (tooLate ? "It is too late to cancel: the order was confirmed meanwhile." : account.shopSaid.get(order.id));
-  return html`${offers("pay") && !shown ? paying(order) : ""}${cancellable ? offer("cancel", order) : ""}
+  return html`${offers("pay") && !shown ? paying(order) : ""}${offers("accept") && !shown && isShortage(openWait(order)) ? accepting(order) : ""}${cancellable ? offer("cancel", order) : ""}
     ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
 }
 
@@ -97,6 +97,11 @@ function paying(order) {
   return needs
     ? html`<div><button class="filled busy" @click=${() => askShop(needs, order)}>${words}</button></div>`
     : "";
+}
+
+/** The shop prices what is left, so the page names no amount. */
+function accepting(order) {
+  return html`<div><button class="filled busy decisive" @click=${() => askShop("accept", order)}>Send me the rest</button></div>`;
 }
 
 /** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */

@@ -71,9 +71,14 @@ export function refundSum({ refunds = [] }, status) {
   return refunds.filter((refund) => refund.status === status).reduce((sum, refund) => sum + refund.amount, 0);
 }
 
+export function isShortage(wait) {
+  return wait?.name === "shortage";
+}
+
 /** Any open wait that holds the order up. Its name is the shop's own, so a shopper isn't told it. */
 export function openWait({ status, waits = [] }) {
-  return ["pending", "replaying"].includes(status) ? waits.find((wait) => wait.state === "open") : undefined;
+  const open = ["pending", "replaying"].includes(status) ? waits.filter((wait) => wait.state === "open") : [];
+  return open.find(isShortage) ?? open[0];
 }
 
 function standingIn({ needs, decline_code }) {
@@ -97,6 +102,11 @@ function standingIn({ needs, decline_code }) {
   }
 }
 
+function aboutShortage({ short, lines }) {
+  const lacking = short.map(({ line, available }) => `${lines[line].sku} ${available ? `has only ${available} left` : "is sold out"}`);
+  return `Sorry, ${lacking.join(", and ")}. We have set the rest aside for you.`;
+}
+
 function reasonOf(order) {
   const unconfirmed = order.waits?.some((wait) => wait.needs === "action" && wait.by === "timeout");
   return unconfirmed
@@ -110,6 +120,9 @@ export function standing(order) {
     return { tone: "plain", badge: "Being cancelled", headline: "We're cancelling your order." };
   }
   const wait = openWait(order);
+  if (isShortage(wait)) {
+    return { tone: "warn", badge: "Partly sold out", headline: aboutShortage(order) };
+  }
   if (wait) {
     return standingIn(wait);
   }
@@ -147,7 +160,11 @@ export function outlook(order, nowMs) {
   }
   const wait = openWait(order);
   if (wait) {
-    return wait.needs ? `We'll wait until ${moment(wait.until)}.` : "";
+    if (wait.needs || isShortage(wait)) {
+      return `We'll wait until ${moment(wait.until)}.`;
+    }
+    const isLast = order.waits.every((each) => each === wait || each.state === "passed");
+    return isLast && wait.then === "pass" ? `It goes on by ${moment(wait.until)}.` : "";
   }
   if (isFinal(order) || !order.reason) {
     return "";
@@ -200,13 +217,15 @@ function aboutHold(order, total) {
   if (order.hold === "none") {
     return "";
   }
+  // An amended order's hold is for its first total, unless it has been renewed since.
+  const amount = "original_total" in order ? `up to ${money(order.original_total, order.currency)}` : total;
   // The provider may have refused the release, so these promise none.
   if (isFinal(order)) {
     return order.hold === "held"
-      ? ` The hold of ${total} on your card has not been released yet.`
+      ? ` The hold of ${amount} on your card has not been released yet.`
       : " Your card may still show a temporary hold.";
   }
-  return order.hold === "held" ? ` ${total} is on hold on your card.` : " Your card may show a temporary hold.";
+  return order.hold === "held" ? ` ${amount.replace("up", "Up")} is on hold on your card.` : " Your card may show a temporary hold.";
 }
 
 export function outcome(entry) {

@@ -1,5 +1,6 @@
 package larkspur.intake.waits;
 
+import com.google.protobuf.UInt32Value;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.List;
@@ -27,7 +28,8 @@ import larkspur.spi.Transactions;
 
 /** What time does to a waiting order: its waits time out, and its hold is renewed before it expires. An order has one row in the timer. */
 public final class Timeouts {
-    private static final Timer<Empty> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
+    /** Each row has the {@linkplain OpenWaits#namesIn names} of its order's open waits. */
+ static final Timer<UInt32Value> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
     private static final Pass BY_TIMEOUT = Pass.newBuilder().setBy("timeout").build();
 
     /** A provider whose holds last only seconds must not have the card authorized all the time. */
@@ -60,7 +62,7 @@ public final class Timeouts {
 
     private static void onTimeout(Transaction tx, OrderRef ref) {
         if (UndecidedOrders.find(tx, ref) != null) {
-            TIMER.set(tx, tx.elapsedMillis() + PAUSE_FOR_A_RECOVERY_MILLIS, ref.key(), Empty.getDefaultInstance());
+            TIMER.set(tx, tx.elapsedMillis() + PAUSE_FOR_A_RECOVERY_MILLIS, ref.key(), OpenWaits.ANY_NAME);
             return;
         }
         StoredOrder.find(tx, ref).ifPresent(order -> {
@@ -140,7 +142,7 @@ public final class Timeouts {
             TIMER.cancel(order.tx(), list.getTimerMillis(), key);
         }
         if (next != list.getTimerMillis() && next != 0) {
-            TIMER.set(order.tx(), next, key, Empty.getDefaultInstance());
+            TIMER.set(order.tx(), next, key, OpenWaits.namesIn(state));
         }
         Waits.changeList(order, changed -> changed.setRenewalDueMillis(renewal).setTimerMillis(next));
     }

@@ -16,6 +16,13 @@ export function empty(headline, detail) {
   return html`<p class="empty"><strong>${headline}</strong> ${detail}</p>`;
 }
 
+/** Warns of the shards that a page of a list has passed over. */
+export function incomplete({ unanswered_shards }) {
+  return unanswered_shards.length > 0
+    ? notice("bad", "This list is incomplete.", `These shards did not answer: ${unanswered_shards.join(", ")}.`)
+    : "";
+}
+
 export function section(title, content, aside = "") {
   return html`<section class="card stack">
     <header class="row spread"><h2>${title}</h2><span class="quiet small">${aside}</span></header>${content}

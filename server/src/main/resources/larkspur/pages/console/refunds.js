@@ -2,7 +2,7 @@
 import { label, moment, money } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
-import { empty, notice, orderLink, section, table } from "./parts.js";
+import { empty, incomplete, orderLink, section, table } from "./parts.js";
 import { api } from "./session.js";
 
 /** @typedef {{refunds: object[], next_cursor: ?string, unanswered_shards: number[]}} Page */
@@ -40,7 +40,7 @@ function draw([status, page]) {
   const nothing = whole && location.hash === "#/refunds" ? empty(none, "") : empty("None on this page.", "");
   return section(
     `${label(status)} refunds`,
-    html`${page.unanswered_shards.length > 0 ? notice("bad", "This list is incomplete.", `These shards did not answer: ${page.unanswered_shards.join(", ")}.`) : ""}
+    html`${incomplete(page)}
     ${page.refunds.length > 0 ? html`<p class="quiet">${about}</p>${rows}` : nothing}
     ${page.next_cursor ? html`<p><a href=${url`#/refunds/${status}/${page.next_cursor}`}>More ${status} refunds</a></p>` : ""}`,
   );
