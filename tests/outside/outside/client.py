@@ -63,6 +63,10 @@ class Client:
     async def pass_wait(self, customer: str, order: str, name: str) -> Call:
         return await self._call("pass", "POST", customer, f"/{order}/waits/{name}/pass", self._storefront, order=order)
 
+    async def amend(self, intent: Intent, order: str, name: str) -> Call:
+        path, body = f"/{order}/waits/{name}/pass", json.dumps(intent.amendment).encode()
+        return await self._call("amend", "POST", intent.customer, path, self._storefront, body, order=order)
+
     async def wake(self, customer: str, order: str) -> Call:
         return await self._call("wake", "POST", customer, f"/{order}/waits/payment/wake", self._storefront, order=order)
 

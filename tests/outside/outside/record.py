@@ -29,6 +29,13 @@ class Intent(NamedTuple):
     customer: str
     key: str
     body: dict[str, Any]
+    amendment: dict[str, Any] | None = None  # what its shopper may later pass its one wait with
+
+    def amended(self) -> Self:
+        asked = dict(self.amendment or {})
+        quantities = asked.pop("quantities", [line["quantity"] for line in self.body["lines"]])
+        lines = [line | {"quantity": each} for line, each in zip(self.body["lines"], quantities, strict=True)]
+        return self._replace(body=self.body | asked | {"lines": lines})
 
 
 _canonical = json.JSONEncoder(ensure_ascii=False, sort_keys=True, separators=(",", ":")).encode
@@ -101,6 +108,7 @@ class View(NamedTuple):
     erased: bool = False
     awaits_dispatch: bool | None = None  # None if it was not recorded
     uncounted: bool = False  # its `replays` was null, and here is its `recorded_replays`. A null `attempt` is 0
+    amended: bool = False  # it showed an `original_total`
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
@@ -110,6 +118,7 @@ class View(NamedTuple):
         order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
         order["erased"] = bool(order["lines"]) and not order["ship_to"]
         order.setdefault("awaits_dispatch", False)
+        order["amended"] = "original_total" in order
         order["uncounted"] = order["replays"] is None
         if order["uncounted"]:
             order |= {"replays": order["recorded_replays"], "attempt": order["attempt"] or 0}
@@ -122,7 +131,8 @@ class Call(NamedTuple):
     One that had to come back with a token is also recorded up to that answer, under the kind `challenged`.
     """
 
-    # place, read, wait, foreign, forbidden, list, audit, replay, cancel, pass, wake, refund, ship, erase or replay_all
+    # place, read, wait, foreign, forbidden, list, audit, replay, cancel, pass, amend, wake, refund, ship, erase
+    # or replay_all
     kind: str
     node: int
     start: float

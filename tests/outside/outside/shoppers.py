@@ -52,6 +52,8 @@ class Shoppers:
                     tasks.create_task(self._shop_and_wait(number))
                 elif self.with_waits and number % 4 == 1:
                     tasks.create_task(self._shop_and_be_challenged(number))
+                elif self.with_waits and number % 16 == 7:
+                    tasks.create_task(self._shop_and_amend(number))
                 elif number % 80 == 19:
                     tasks.create_task(self._shop_in_tabs(number))
                 else:
@@ -132,6 +134,33 @@ class Shoppers:
                 await self._client.cancel(customer, view.id)
             await self._follow(view)
 
+    async def _shop_and_amend(self, number: int) -> None:
+        """A new customer takes fewer goods, in a grace period or after a shortage. That races the wait's timeout."""
+        dice, customer = random.Random(f"{self._seed}/{number}"), f"amender|{number}"
+        self.customers.add(customer)
+        name, scarce = dice.choice((("grace", "SCARCE-3"), ("shortage", "SCARCE-0")))
+        terms = {"timeout": f"{WAIT_S}s"}
+        fields = {
+            "lines": [{"sku": sku, "quantity": 2, "unit_price": 500} for sku in ("SKU-0", scarce)],
+            "adjustments": [{"kind": "tax", "amount": 160}],
+            "payment_token": f"tok_ok_{2 * number}",
+        }
+        if name == "grace":
+            fields["waits"] = [terms | {"name": name, "before": "shipping", "then": "pass"}]
+        else:
+            fields["on_shortage"] = terms
+        amendment = {"quantities": [1, int(name == "grace")], "adjustments": [{"kind": "tax", "amount": 40}]}
+        if dice.random() < 0.5:
+            line1 = f"{2 * number} Low Street"
+            amendment["ship_to"] = {"name": "Mover", "line1": line1, "city": "Shelbyville", "country": "US"}
+        intent = self._intent(dice, 2 * number, customer, "only", amendment, **fields)
+        if view := await self._place(intent):
+            for _ in range(dice.randrange(4)):
+                await self._pause(dice.uniform(0, WAIT_S))
+                await self._client.amend(intent, view.id, name)
+            await self._place(intent)
+            await self._follow(view)
+
     async def await_refunds(self, limit_s: float) -> None:
         """The cluster's counts don't show a pending refund, so this reads the orders that may have one."""
         deadline = time.monotonic() + limit_s
@@ -198,7 +227,15 @@ class Shoppers:
         while (left_s := until - time.monotonic()) > 0 and not self.closed.is_set():
             await asyncio.sleep(min(left_s, 2))
 
-    def _intent(self, dice: random.Random, number: int, customer: str, key: str, **fields: Any) -> Intent:
+    def _intent(
+        self,
+        dice: random.Random,
+        number: int,
+        customer: str,
+        key: str,
+        amendment: dict[str, Any] | None = None,
+        **fields: Any,
+    ) -> Intent:
         skus = [f"SKU-{sku}" for sku in dice.sample(range(500), dice.choice((1, 1, 2, 2, 3, 8)))]
         if dice.random() < 0.15:
             skus.append(dice.choice(list(SCARCE_STOCK)))
@@ -220,7 +257,7 @@ class Shoppers:
         }
         if number % 3 == 0:
             _add_details(body, number)
-        intent = Intent(number, customer, key, body | fields)
+        intent = Intent(number, customer, key, body | fields, amendment)
         self._recorder.add(intent)
         return intent
 

@@ -4,12 +4,25 @@
 """
 
 from ..record import Record
-from . import after_sales, answers, checkouts, claims, effects, feed, holds, outages, refunds, service, waits
+from . import (
+    after_sales,
+    amendments,
+    answers,
+    checkouts,
+    claims,
+    effects,
+    feed,
+    holds,
+    outages,
+    refunds,
+    service,
+    waits,
+)
 from .evidence import Evidence
 from .restores import cut_short
 from .verdicts import Verdicts
 
-PARTS = (after_sales, answers, checkouts, claims, effects, feed, holds, outages, refunds, service, waits)
+PARTS = (after_sales, amendments, answers, checkouts, claims, effects, feed, holds, outages, refunds, service, waits)
 CHECKS = tuple(check for part in PARTS for check in part.CHECKS)
 NEEDING_NO_AUDIT = (
     answers.no_read_denies_an_order,

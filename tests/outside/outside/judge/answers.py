@@ -26,6 +26,7 @@ DOCUMENTED = {
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
     "pass": {(202, None), (409, "wait_closed")},
+    "amend": {(202, None), (409, "wait_closed"), (409, "wait_passed"), (409, "no_shortage")},
     "wake": {(202, None)},
     "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large")},
     "ship": {(202, None), (409, "not_confirmed")},

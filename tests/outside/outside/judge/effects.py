@@ -151,7 +151,8 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
         if order.is_free():
             unpaid = not any(entry.operation in PAYMENT_CALLS for entry in order.entries)
             verdicts.expect("P19", unpaid, "a free order called payment", *order.entries)
-        for operation, wanted in _contents(order.intent).items():
+        last = _contents(order.last_intent())
+        for operation, wanted in (_contents(order.intent) | {"book": last["book"], "capture": last["capture"]}).items():
             for entry, _ in order.effects[operation]:
                 same = all(entry.contents.get(name) == value for name, value in wanted.items())
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
@@ -195,7 +196,7 @@ def sold_out_is_true(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if not (order.intent and order.audited):
             continue
-        units = {line["sku"]: line["quantity"] for line in order.intent.body["lines"]}
+        units = {line["sku"]: line["quantity"] for line in order.last_intent().body["lines"]}
         if order.audited.status == "confirmed":
             sold.update({sku: units[sku] for sku in scarce & units.keys()})
         if order.audited.reason == "out_of_stock":

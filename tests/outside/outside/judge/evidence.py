@@ -91,6 +91,11 @@ class Order:
         verdicts = (entry for entry in self.entries if not (went_on and entry.operation == "check"))
         return min((entry.at for entry in verdicts if entry.result in DECIDING_RESULTS), default=math.inf)
 
+    def last_intent(self) -> Intent:
+        """What it is to be booked and charged for."""
+        end = self.latest()
+        return self.intent.amended() if end and end.amended else self.intent
+
     def is_challenged(self) -> bool:
         return self.intent is not None and "payment" in self.intent.body and self.first("action_required") < math.inf
 
@@ -200,6 +205,11 @@ class Evidence:
         if view.erased and order.intent and view.digest == digest(after_erasure(order.intent.body)):
             # It has lost exactly what an erasure takes. Whether it should have is for `after_sales` to say.
             view = view._replace(intent=order.intent.number, digest=digest(order.intent.body))
+        if view.amended and order.intent and order.intent.amendment:
+            placed, amended = order.intent.body, order.intent.amended().body
+            if (view.digest, view.total) == (digest(amended), total(amended)):
+                # It shows exactly its amendment. Whether it should is for `amendments` to say.
+                view = view._replace(digest=digest(placed), total=total(placed))
         order.sightings.append(Sighting(call.start, call.end, call.kind, call.node, view))
         if call.kind == "place":
             order.accepted = min(order.accepted, call.end)

@@ -55,6 +55,7 @@ PROMISES = {
     "D22": "No customer gets more than a claim's limit, and none is refused below it",
     "D23": "An order leaves its wait only by a pass, or by its timeout once that is due",
     "D24": "Only the provider's word ends a challenge, with or without a wake",
+    "D25": "An order changes only by its amendment, which stands once it is acknowledged",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }

@@ -14,6 +14,7 @@ BETWEEN = {
     "shipping": ("reserve", "book"),
     "confirm": ("book", "capture"),
 }
+REFUSALS = ("wait_closed", "wait_passed")
 
 
 def _waiting(evidence: Evidence) -> Iterator[tuple[Order, dict[str, Any]]]:
@@ -27,9 +28,9 @@ def _earliest_timeout(order: Order, wait: dict[str, Any]) -> float:
 
 
 def a_wait_holds_its_step_back(evidence: Evidence, verdicts: Verdicts) -> None:
-    passes = group(evidence.calls["pass"], lambda call: call.order)
+    passes = group(evidence.calls["pass"] + evidence.calls["amend"], lambda call: call.order)
     for order, wait in _waiting(evidence):
-        passed = min((call.start for call in passes[order.id] if call.code != "wait_closed"), default=math.inf)
+        passed = min((call.start for call in passes[order.id] if call.code not in REFUSALS), default=math.inf)
         allowed = min(passed, _earliest_timeout(order, wait) if wait["then"] == "pass" else math.inf)
         held_back = (entry for entry in order.entries if entry.operation == BETWEEN[wait["before"]][1])
         kept = all(allowed < entry.received + evidence.slack_s for entry in held_back)
