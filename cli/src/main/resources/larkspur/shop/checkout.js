@@ -8,7 +8,15 @@ export class Checkout {
 
   /** `onChange` also hears of what other tabs do. The key is stored at once, or two tabs would each make their own. */
   constructor(quantities, onChange) {
-    this.#fields = { key: newKey(), state: "open", quantities, name: "A. Shopper", card: "good", address: "home", grace: "none" };
+    this.#fields = {
+      key: newKey(),
+      state: "open",
+      quantities,
+      name: "A. Shopper",
+      card: "good",
+      address: "home",
+      grace: "none",
+    };
     this.change({});
     addEventListener("storage", onChange);
   }

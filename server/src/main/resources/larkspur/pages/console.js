@@ -18,7 +18,16 @@ import { html, render } from "./lit-html.js";
 
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
 const VIEWS = new Map(
-  Object.entries({ overview, nodes, latency, "dead-letters": deadLetters, waits: openWaits, refunds, orders: orderSearch, actions }),
+  Object.entries({
+    overview,
+    nodes,
+    latency,
+    "dead-letters": deadLetters,
+    waits: openWaits,
+    refunds,
+    orders: orderSearch,
+    actions,
+  }),
 );
 
 /** A node waits a second for each node and shard. One that takes this much longer than a round is frozen or cut off. */

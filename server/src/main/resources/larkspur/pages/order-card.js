@@ -71,7 +71,10 @@ export function receipt(order) {
   const row = (what, amount) =>
     html`<div class="row spread"><span>${what}</span><span>${money(amount, order.currency)}</span></div>`;
   const lines = order.lines.map((line, index) =>
-    row(html`${line.quantity > 0 ? `${line.quantity} ×` : "Dropped:"} <bdi>${line.sku}</bdi>${shortage(order, index)}`, line.quantity * line.unit_price),
+    row(
+      html`${line.quantity > 0 ? `${line.quantity} ×` : "Dropped:"} <bdi>${line.sku}</bdi>${shortage(order, index)}`,
+      line.quantity * line.unit_price,
+    ),
   );
   const adjustments = order.adjustments?.map((each) =>
     row(html`${label(each.kind)} <bdi class="quiet">${each.label}</bdi>`, each.amount),

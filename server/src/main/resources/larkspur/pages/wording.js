@@ -103,7 +103,9 @@ function standingIn({ needs, decline_code }) {
 }
 
 function aboutShortage({ short, lines }) {
-  const lacking = short.map(({ line, available }) => `${lines[line].sku} ${available ? `has only ${available} left` : "is sold out"}`);
+  const lacking = short.map(
+    ({ line, available }) => `${lines[line].sku} ${available ? `has only ${available} left` : "is sold out"}`,
+  );
   return `Sorry, ${lacking.join(", and ")}. We have set the rest aside for you.`;
 }
 
@@ -225,7 +227,9 @@ function aboutHold(order, total) {
       ? ` The hold of ${amount} on your card has not been released yet.`
       : " Your card may still show a temporary hold.";
   }
-  return order.hold === "held" ? ` ${amount.replace("up", "Up")} is on hold on your card.` : " Your card may show a temporary hold.";
+  return order.hold === "held"
+    ? ` ${amount.replace("up", "Up")} is on hold on your card.`
+    : " Your card may show a temporary hold.";
 }
 
 export function outcome(entry) {

@@ -21,10 +21,10 @@ function standing(wait) {
   if (wait.needs) {
     return standingOfPayment(wait);
   }
-    if (wait.name === "shortage" && wait.state === "open") {
+  if (wait.name === "shortage" && wait.state === "open") {
     return `Waits until ${moment(wait.until)} for the shopper to take what is in stock`;
   }
-const ending = wait.then === "pass" ? "passes by itself" : "cancels the order";
+  const ending = wait.then === "pass" ? "passes by itself" : "cancels the order";
   switch (wait.state) {
     case "ahead":
       return `Not reached yet. After ${wait.timeout} it ${ending}`;
@@ -59,7 +59,11 @@ export function waits(order) {
     return "";
   }
   const mayPass = (wait) =>
-    ["ahead", "open"].includes(wait.state) && !wait.needs && wait.name !== "shortage" && !awaits(order, "cancellation") && may(`pass:${wait.name}`);
+    ["ahead", "open"].includes(wait.state) &&
+    !wait.needs &&
+    wait.name !== "shortage" &&
+    !awaits(order, "cancellation") &&
+    may(`pass:${wait.name}`);
   const rows = table(order.waits, (wait) => wait.name, {
     Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
     State: (wait) =>
