@@ -58,8 +58,9 @@ final class Shop {
                 serve(guest, known -> till.cancel(known, Json.read(request, Till.Receipt.class)));
             case "POST /api/refunds" ->
                 serve(guest, known -> till.refund(known, Json.read(request, Till.Receipt.class)));
-            case "POST /api/acceptances" -> serve(guest, known -> till.acceptShortage(known, Json.read(request, Till.Receipt.class)));
-case "POST /api/payments" -> serve(guest, known -> till.pay(known, Json.read(request, Till.Payment.class)));
+            case "POST /api/acceptances" ->
+                serve(guest, known -> till.acceptShortage(known, Json.read(request, Till.Receipt.class)));
+            case "POST /api/payments" -> serve(guest, known -> till.pay(known, Json.read(request, Till.Payment.class)));
             case "GET /api/switches" -> Json.of(200, switches.read());
             case "PUT /api/switches" -> {
                 switches.set(Json.read(request, Switches.Flip.class));

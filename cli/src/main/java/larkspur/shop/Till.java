@@ -1,14 +1,13 @@
 package larkspur.shop;
 
-import larkspur.client.WaitTerms;
-import larkspur.client.Amendment;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import larkspur.client.Address;
+import larkspur.client.Amendment;
 import larkspur.client.Change;
 import larkspur.client.Checkout;
 import larkspur.client.ClientException;
@@ -17,6 +16,7 @@ import larkspur.client.NewOrder;
 import larkspur.client.Order;
 import larkspur.client.OrderClient;
 import larkspur.client.Placement;
+import larkspur.client.WaitTerms;
 import larkspur.transport.HttpResponse;
 
 /** Prices a basket, and places, amends, cancels or refunds its order. The browser says only what, and how many. */
@@ -25,9 +25,10 @@ record Till(OrderClient orders, Switches simulators) {
             Map.of("good", "tok_demo", "declined", "tok_decline_demo", "challenged", "tok_challenge");
     private static final Checkout SHOPPER_IS_THERE = Checkout.of(null, Duration.ofMinutes(5), 3);
 
-    private static final WaitTerms GRACE = WaitTerms.of("grace", WaitTerms.Before.SHIPPING, Duration.ofMinutes(1), WaitTerms.Then.PASS);
+    private static final WaitTerms GRACE =
+            WaitTerms.of("grace", WaitTerms.Before.SHIPPING, Duration.ofMinutes(1), WaitTerms.Then.PASS);
 
-static final List<Product> PRODUCTS = List.of(
+    static final List<Product> PRODUCTS = List.of(
             new Product("BLUE-TEAPOT", "Blue teapot", 3400),
             new Product("STONEWARE-MUG", "Stoneware mug", 1250),
             new Product("JASMINE-TEA", "Jasmine tea", 875));
@@ -56,15 +57,18 @@ static final List<Product> PRODUCTS = List.of(
                         "Springfield",
                         basket.undeliverable() ? "00000" : "12345",
                         "US"));
-        if (basket.card().equals("challenged")) { order = order.withPayment(SHOPPER_IS_THERE); }
- if (basket.grace()) { order = order.withWaits(GRACE); }
- if (basket.items().size() > 1) { order = order.withOnShortage(Duration.ofMinutes(5)); }
- Placement placement;
+        if (basket.card().equals("challenged")) {
+            order = order.withPayment(SHOPPER_IS_THERE);
+        }
+        if (basket.grace()) {
+            order = order.withWaits(GRACE);
+        }
+        if (basket.items().size() > 1) {
+            order = order.withOnShortage(Duration.ofMinutes(5));
+        }
+        Placement placement;
         try {
-            placement = orders.place(
-                    customer,
-                    basket.key(),
-                    order);
+            placement = orders.place(customer, basket.key(), order);
         } catch (ClientException e) {
             if (e.problem().code().equals("key_reused")) {
                 return Json.problem(
@@ -108,16 +112,19 @@ static final List<Product> PRODUCTS = List.of(
     }
 
     /** The demo has no tax or freight. A real shop would price the rest here, and send its new adjustments too. */
- HttpResponse acceptShortage(String customer, Receipt receipt) {
-   String tooLate = "Sorry, this order is no longer waiting for that.";
-   Order order = orders.read(customer, receipt.order()).orElse(null);
-   if (order == null || order.shortLines().isEmpty()) { return Json.problem(409, tooLate); }
-   List<Integer> quantities = order.lines().stream().map(Line::quantity).collect(Collectors.toCollection(ArrayList::new));
-   order.shortLines().forEach(lacking -> quantities.set(lacking.line(), lacking.available()));
-   return answer(orders.pass(customer, order.id(), "shortage", Amendment.ofQuantities(quantities)), tooLate);
- }
+    HttpResponse acceptShortage(String customer, Receipt receipt) {
+        String tooLate = "Sorry, this order is no longer waiting for that.";
+        Order order = orders.read(customer, receipt.order()).orElse(null);
+        if (order == null || order.shortLines().isEmpty()) {
+            return Json.problem(409, tooLate);
+        }
+        List<Integer> quantities =
+                order.lines().stream().map(Line::quantity).collect(Collectors.toCollection(ArrayList::new));
+        order.shortLines().forEach(lacking -> quantities.set(lacking.line(), lacking.available()));
+        return answer(orders.pass(customer, order.id(), "shortage", Amendment.ofQuantities(quantities)), tooLate);
+    }
 
- HttpResponse pay(String customer, Payment payment) throws IOException, InterruptedException {
+    HttpResponse pay(String customer, Payment payment) throws IOException, InterruptedException {
         String tooLate = "This order is no longer waiting for that.";
         return switch (payment.answer()) {
             case "good_card", "declined_card" ->

@@ -1,5 +1,7 @@
 package larkspur.cli;
 
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -31,6 +33,13 @@ record Simulator(URI url) {
         Storefront.body(Trust.SYSTEM.blockingClient().send(request, BodyHandlers.ofString()), 200);
     }
 
+    /** Plays the shopper of an order whose card has met a challenge. */
+    void passChallenge(JsonNode order) throws IOException, InterruptedException {
+        String body = "{\"payment_reference\": %s, \"passed\": true}".formatted(order.path("payment_reference"));
+        HttpRequest request = HttpRequest.newBuilder(url.resolve("/sim/challenges")).POST(BodyPublishers.ofString(body)).build();
+        Storefront.body(Trust.SYSTEM.blockingClient().send(request, BodyHandlers.ofString()), 200);
+    }
+
     JsonNode stats() throws IOException {
         return Json.MAPPER.readTree(get("/sim/stats"));
     }
@@ -41,12 +50,18 @@ record Simulator(URI url) {
 
     /** The operations that moved money or goods for an order, in order. */
     List<String> executed(JsonNode order) throws IOException {
+        return executedCalls(order).map(call -> call.path("operation").asString()).toList();
+    }
+
+    List<Long> amountsOf(String operation, JsonNode order) throws IOException {
+        return executedCalls(order).filter(call -> call.path("operation").asString().equals(operation)).map(call -> call.path("amount").asLong()).toList();
+    }
+
+    private Stream<JsonNode> executedCalls(JsonNode order) throws IOException {
         return get("/sim/ledger?order=" + order.path("id").asString())
                 .lines()
                 .map(Json.MAPPER::readTree)
-                .filter(call -> call.path("executed").asBoolean())
-                .map(call -> call.path("operation").asString())
-                .toList();
+                .filter(call -> call.path("executed").asBoolean());
     }
 
     private String get(String path) throws IOException {

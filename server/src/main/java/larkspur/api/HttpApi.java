@@ -126,7 +126,7 @@ public final class HttpApi implements HttpHandler {
                 get(CallerEndpoint.PATH, OPERATOR, CallerEndpoint::read),
                 get("/v1/latency", OPERATOR, new LatencyEndpoint(loop, cluster)::read),
                 get("/v1/health", OPERATOR, nodes::healthReport),
- get("/v1/waits", OPERATOR, new WaitEndpoints(loop, shards, features)::list, "name", "limit", "cursor"),
+                get("/v1/waits", OPERATOR, new WaitEndpoints(loop, shards, features)::list, "name", "limit", "cursor"),
                 get(
                         "/v1/refunds",
                         OPERATOR,

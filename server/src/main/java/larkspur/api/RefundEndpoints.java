@@ -1,15 +1,10 @@
 package larkspur.api;
 
-import larkspur.intake.v1.Reply;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import larkspur.events.OrderRef;
-import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.storefront.OrderSearches;
 import larkspur.intake.v1.ListUnpaidRefunds;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.UnpaidRefund;
 import larkspur.platform.Feature;
@@ -47,14 +42,22 @@ final class RefundEndpoints {
     private record Refunds(String status) implements ShardWalk.Source<UnpaidRefund> {
         @Override
         public Request.Builder request(ByteString from, int limit) {
-            return Request.newBuilder().setListUnpaidRefunds(ListUnpaidRefunds.newBuilder().setFailed(status.equals("failed")).setFrom(from).setLimit(limit));
+            return Request.newBuilder()
+                    .setListUnpaidRefunds(ListUnpaidRefunds.newBuilder()
+                            .setFailed(status.equals("failed"))
+                            .setFrom(from)
+                            .setLimit(limit));
         }
 
         @Override
-        public List<UnpaidRefund> entries(Reply reply) { return reply.getUnpaidRefunds().getRefundsList(); }
+        public List<UnpaidRefund> entries(Reply reply) {
+            return reply.getUnpaidRefunds().getRefundsList();
+        }
 
         @Override
-        public ByteString next(Reply reply) { return reply.getUnpaidRefunds().getNext(); }
+        public ByteString next(Reply reply) {
+            return reply.getUnpaidRefunds().getNext();
+        }
 
         @Override
         public void write(JsonGenerator json, UnpaidRefund refund) {

@@ -7,10 +7,10 @@ import java.util.Base64;
 import java.util.List;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.storefront.OrderSearches;
-import larkspur.platform.Loop;
-import tools.jackson.core.JsonGenerator;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * Fills one page of a list that goes through the shards in the order of their buckets. The cursor begins with a bucket, so it outlasts a
@@ -61,7 +61,9 @@ final class ShardWalk<T> {
 
     private static ByteString placeOf(String cursor) {
         try {
-            ByteString place = cursor.isEmpty() ? OrderKeys.startOf(0) : ByteString.copyFrom(Base64.getUrlDecoder().decode(cursor));
+            ByteString place = cursor.isEmpty()
+                    ? OrderKeys.startOf(0)
+                    : ByteString.copyFrom(Base64.getUrlDecoder().decode(cursor));
             if (place.size() < Short.BYTES) {
                 throw Problem.badCursor();
             }

@@ -29,7 +29,12 @@ public final class Pages implements HttpHandler {
                     "console/confirm.js",
                     "console/order-letters.js",
                     "console/order-search.js")
-            .assets("larkspur/pages", "console/health.js", "console/open-waits.js", "console/refunds.js", "console/refund-outcome.js")
+            .assets(
+                    "larkspur/pages",
+                    "console/health.js",
+                    "console/open-waits.js",
+                    "console/refunds.js",
+                    "console/refund-outcome.js")
             .assets("larkspur/pages", "console/refund-key.js", "console/name-uuid.js")
             .assets(
                     "larkspur/pages",

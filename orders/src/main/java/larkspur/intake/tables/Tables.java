@@ -1,7 +1,7 @@
 package larkspur.intake.tables;
 
-import com.google.protobuf.UInt32Value;
 import com.google.protobuf.Empty;
+import com.google.protobuf.UInt32Value;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.stream.Stream;
@@ -89,7 +89,8 @@ public final class Tables {
     // Waits. From cluster version 6.
 
     /** By when they are due on the store's elapsed time, and then order. */
-    public static final Table<UInt32Value> WAIT_TIMEOUTS = new Table<>('b', UInt32Value.getDefaultInstance()).inSection('T');
+    public static final Table<UInt32Value> WAIT_TIMEOUTS =
+            new Table<>('b', UInt32Value.getDefaultInstance()).inSection('T');
 
     /** By bucket. */
     public static final Table<UInt64Value> WAITING_COUNTS =

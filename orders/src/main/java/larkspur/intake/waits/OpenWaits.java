@@ -7,10 +7,10 @@ import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.storefront.OrderSearches;
-import larkspur.spi.Transaction;
 import larkspur.intake.v1.ListOpenWaits;
 import larkspur.intake.v1.OpenWaitPage;
 import larkspur.intake.v1.Wait;
+import larkspur.spi.Transaction;
 
 /** Lists a shard's open waits. Every waiting order has a row in the timer, so the list needs no index of its own, and the soonest due come first. */
 public final class OpenWaits {
@@ -25,12 +25,15 @@ public final class OpenWaits {
 
     /** A bit for each name, so that the few orders in a review are found among millions that await their shipment, without reading those. */
     static UInt32Value namesIn(OrderState order) {
-        return UInt32Value.of(openIn(order).mapToInt(wait -> bitOf(wait.getTerms().getName())).reduce(0, (one, other) -> one | other));
+        return UInt32Value.of(openIn(order)
+                .mapToInt(wait -> bitOf(wait.getTerms().getName()))
+                .reduce(0, (one, other) -> one | other));
     }
 
     public static OpenWaitPage page(Transaction tx, ListOpenWaits request) {
         int firstBucket = OrderSearches.bucketOf(request.getFrom());
-        OpenWaitPage.Builder page = OpenWaitPage.newBuilder().setNext(OrderKeys.startOf(tx.range().end()));
+        OpenWaitPage.Builder page =
+                OpenWaitPage.newBuilder().setNext(OrderKeys.startOf(tx.range().end()));
         int names = request.getName().isEmpty() ? ANY_NAME.getValue() : bitOf(request.getName());
         int[] rows = {0};
         int[] orders = {0};
@@ -41,7 +44,9 @@ public final class OpenWaits {
             }
             OrderRef order = new OrderRef(timeout.subject());
             // A split leaves each half the other's rows.
-            if ((timeout.row().getValue() & names) != 0 && order.bucket() >= firstBucket && tx.range().contains(order.bucket())) {
+            if ((timeout.row().getValue() & names) != 0
+                    && order.bucket() >= firstBucket
+                    && tx.range().contains(order.bucket())) {
                 orders[0]++;
                 StoredOrder.find(tx, order).ifPresent(found -> add(found, request.getName(), page));
             }

@@ -1,8 +1,7 @@
 package larkspur.intake.waits;
 
-import com.google.protobuf.UInt32Value;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
+import com.google.protobuf.UInt32Value;
 import java.util.List;
 import java.util.stream.LongStream;
 import larkspur.events.Decision;
@@ -29,7 +28,8 @@ import larkspur.spi.Transactions;
 /** What time does to a waiting order: its waits time out, and its hold is renewed before it expires. An order has one row in the timer. */
 public final class Timeouts {
     /** Each row has the {@linkplain OpenWaits#namesIn names} of its order's open waits. */
- static final Timer<UInt32Value> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
+    static final Timer<UInt32Value> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
+
     private static final Pass BY_TIMEOUT = Pass.newBuilder().setBy("timeout").build();
 
     /** A provider whose holds last only seconds must not have the card authorized all the time. */

@@ -29,9 +29,13 @@ public record Timer<M>(Table<M> table) {
     }
 
     /** One row. */
-    public record Timeout<M>(long dueMillis, ByteString subject, M row) { public ByteString place() { return keyOf(dueMillis, subject); } }
+    public record Timeout<M>(long dueMillis, ByteString subject, M row) {
+        public ByteString place() {
+            return keyOf(dueMillis, subject);
+        }
+    }
 
- /** Replaces the subject's timeout at that very time, and no other. The time must not be negative. */
+    /** Replaces the subject's timeout at that very time, and no other. The time must not be negative. */
     public void set(Rows rows, long dueMillis, ByteString subject, M row) {
         table.put(rows, keyOf(dueMillis, subject), row);
     }
@@ -51,10 +55,17 @@ public record Timer<M>(Table<M> table) {
     }
 
     /** Visits the timeouts from the earliest on, until the visitor returns false. An unreadable row reads as empty. */
-    public void scan(Rows rows, Predicate<Timeout<M>> visitor) { scan(rows, ByteString.EMPTY, visitor); }
+    public void scan(Rows rows, Predicate<Timeout<M>> visitor) {
+        scan(rows, ByteString.EMPTY, visitor);
+    }
 
- /** The same from a {@linkplain Timeout#place place} on. */
- public void scan(Rows rows, ByteString from, Predicate<Timeout<M>> visitor) { table.lenient().scan(rows, ByteString.EMPTY, from,
+    /** The same from a {@linkplain Timeout#place place} on. */
+    public void scan(Rows rows, ByteString from, Predicate<Timeout<M>> visitor) {
+        table.lenient()
+                .scan(
+                        rows,
+                        ByteString.EMPTY,
+                        from,
                         (key, row) -> visitor.test(new Timeout<>(Bytes.longAt(key, 0), subjectOf(key), row)));
     }
 

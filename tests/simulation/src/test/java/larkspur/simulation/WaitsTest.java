@@ -290,8 +290,11 @@ class WaitsTest {
             shop.splitTo(4);
 
             assertThat(shop.backlog("waiting")).isEqualTo(199);
- assertThat(listed(shop, "gate")).containsExactlyInAnyOrderElementsOf(placings.stream().map(placing -> placing.getOrders(0).getId()).toList());
- assertThat(listed(shop, "other")).isEmpty();
+            assertThat(listed(shop, "gate"))
+                    .containsExactlyInAnyOrderElementsOf(placings.stream()
+                            .map(placing -> placing.getOrders(0).getId())
+                            .toList());
+            assertThat(listed(shop, "other")).isEmpty();
             shop.await("/v1/cluster", status -> status.at("/backlog/accepted").asLong() == 199);
             shop.idle(120);
             assertThat(shop.read(placings)).allMatch(order -> order.getCharge().equals("charged"));
@@ -409,17 +412,17 @@ class WaitsTest {
     }
 
     private static List<String> listed(Shop shop, String name) {
-  List<String> orders = new ArrayList<>();
-  String cursor = "";
-  do {
-    JsonNode page = shop.get("/v1/waits?limit=30&name=" + name + "&cursor=" + cursor);
-    orders.addAll(page.findValuesAsString("order"));
-    cursor = page.path("next_cursor").stringValue("");
-  } while (!cursor.isEmpty());
-  return orders;
- }
+        List<String> orders = new ArrayList<>();
+        String cursor = "";
+        do {
+            JsonNode page = shop.get("/v1/waits?limit=30&name=" + name + "&cursor=" + cursor);
+            orders.addAll(page.findValuesAsString("order"));
+            cursor = page.path("next_cursor").stringValue("");
+        } while (!cursor.isEmpty());
+        return orders;
+    }
 
- private static String state(SeenOrder order) {
+    private static String state(SeenOrder order) {
         return order.getWaits(0).getState();
     }
 }
