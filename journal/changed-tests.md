@@ -923,3 +923,6 @@ A second reader accepts these, and **tightened** the last: any order could be ca
 
 A second reader accepts these from their diffs, except that it did not compare `GrowthTest`. `ClientKeysTest` keeps its bounds to the millisecond, and `SealedReplicasTest` and `SealedCopies` ask for more.
 | The outside check, P19, P20 and D23 | A booking, a capture and the units sold are held against the amended body if the order ends amended. A view that shows exactly its amendment is compared as its original | D25 requires a request for that, and that an acknowledged amendment stands. Any other order is judged as before |
+| `verify`, P35 | A repeated pass with an address need not stand if its answer shows that the order has lost its address | Nothing is left to compare it with, and the manual says so. Seed 394000000000 |
+| `verify`, P18 | A free order that a restore has lost is traced to its request although its reservation was amended | Its metadata must still match, and P19 then judges the lines. Seed 394000000070 |
+| `verify`, P6 | A wait of a called-off order may go from `passed` to `closed` between two recoveries | The first had shown a pass that came too late. It applies only to an order that a recovered shard already showed as called off. Seed 394000000053 |

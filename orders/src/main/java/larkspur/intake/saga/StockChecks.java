@@ -18,6 +18,7 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.AwaitedCheck;
+import larkspur.intake.waits.Amendments;
 import larkspur.platform.Feature;
 import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
@@ -132,7 +133,8 @@ public final class StockChecks {
         soldOut.noteInStock(basket);
         OrderState state = order.state();
         if (state.isUndecided()) {
-            order.publish(new OrderPlaced(state.total, order.currency(), token, order.acceptance()));
+            order.publish(new OrderPlaced(
+                    state.total, order.currency(), token, order.acceptance(), Amendments.forSteps(order)));
         }
     }
 }

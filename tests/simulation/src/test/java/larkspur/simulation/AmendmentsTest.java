@@ -63,6 +63,24 @@ class AmendmentsTest {
     }
 
     @Test
+    void anAmendmentThatOvertakesTheCheckForSoldOutItemsIsWhatIsAuthorized() {
+        run(shop -> {
+            shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':0}");
+            place(shop, waiting(shop));
+            shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':9}");
+            shop.fail("hang check");
+            pass(shop, shop.ask(waiting(shop, "shipping")).getOrders(0), fewer());
+            shop.idle(3);
+            shop.heal();
+            shop.awaitRest();
+
+            assertThat(call(shop, "authorize"))
+                    .extracting(Call::getAmount, Call::getAmended)
+                    .containsExactly(AMENDED_TOTAL, true);
+        });
+    }
+
+    @Test
     void aPassThatDoesNotFitChangesNothing() {
         run(shop -> {
             SeenOrder order = shop.read(place(shop, waiting(shop, "shipping", "confirm")));

@@ -173,7 +173,16 @@ final class Amendments {
     }
 
     private Stream<Exchange> accepted() {
-        return requests.stream().filter(request -> request.getHttpStatus() == 202);
+        return requests.stream().filter(request -> request.getHttpStatus() == 202 && !repeatsUnknownAddress(request));
+    }
+
+    /** Once an erasure or a restore has taken the new address, a pass with any address counts as a repeat. */
+    private static boolean repeatsUnknownAddress(Exchange request) {
+        return request.getReplayed()
+                && request.getRead().getAmendment().hasShipTo()
+                && request.getOrdersList().stream()
+                        .anyMatch(shown ->
+                                shown.hasAmended() && !shown.getAmended().hasShipTo());
     }
 
     /** A wait that the order lacks counts as one that can't amend it. */

@@ -75,8 +75,11 @@ public final class Forward {
         if (to.stepsDone() < from.stepsDone()) {
             return "a replay took its step back";
         }
+        // A recovery may have shown a pass that came too late, and a later one may start from a copy that knows better.
+        boolean mayLoseLatePass = recovered && from.isCalledOff() && Recoveries.timelineIn(was) > 0;
         for (int place = 0; place < Math.min(was.getWaitsCount(), is.getWaitsCount()); place++) {
-            if (goesBack(was.getWaits(place), is.getWaits(place), recovered)) {
+            if (goesBack(was.getWaits(place), is.getWaits(place), recovered)
+                    && !(mayLoseLatePass && is.getWaits(place).getState().equals("closed"))) {
                 return "its wait '%s' went from %s to %s"
                         .formatted(
                                 was.getWaits(place).getName(),

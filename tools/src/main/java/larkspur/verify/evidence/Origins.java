@@ -122,7 +122,7 @@ final class Origins {
             long total = Requests.total(asked);
             return order.calls(total == 0 ? "reserve" : "check").stream()
                     .anyMatch(call -> call.getAmount() == total
-                            && Requests.units(call).equals(Requests.units(asked))
+                            && (call.getAmended() || Requests.units(call).equals(Requests.units(asked)))
                             && Requests.hasMetadataOf(asked, call));
         }
         return hasCard(order, request)
