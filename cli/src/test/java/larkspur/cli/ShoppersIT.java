@@ -90,7 +90,8 @@ class ShoppersIT {
             assertThat(early).allMatch(visit -> visit.tabs("after-the-erasure") == 0);
             await().atMost(Run.PATIENCE)
                     .pollInterval(Duration.ofSeconds(2))
-                    .ignoreExceptionsMatching(e -> e instanceof NoSuchFileException || e instanceof UncheckedIOException)
+                    .ignoreExceptionsMatching(
+                            e -> e instanceof NoSuchFileException || e instanceof UncheckedIOException)
                     .untilAsserted(() -> assertThat(filesWithPersonalData()).isEmpty());
         }
     }
@@ -135,11 +136,17 @@ class ShoppersIT {
         long tabs(String round) {
             try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 List<CompletableFuture<HttpResponse<String>>> tabs = IntStream.range(0, 8)
-                        .mapToObj(tab -> CompletableFuture.supplyAsync(() -> place(round + tab, "POT", "tok_123", CLAIM), threads))
+                        .mapToObj(tab -> CompletableFuture.supplyAsync(
+                                () -> place(round + tab, "POT", "tok_123", CLAIM), threads))
                         .toList();
-                List<HttpResponse<String>> answers = tabs.stream().map(CompletableFuture::join).toList();
-                assertThat(answers).allMatch(answer -> answer.statusCode() == 202 || answer.body().contains("limit_reached"));
-                return answers.stream().filter(answer -> answer.statusCode() == 202).count();
+                List<HttpResponse<String>> answers =
+                        tabs.stream().map(CompletableFuture::join).toList();
+                assertThat(answers)
+                        .allMatch(answer ->
+                                answer.statusCode() == 202 || answer.body().contains("limit_reached"));
+                return answers.stream()
+                        .filter(answer -> answer.statusCode() == 202)
+                        .count();
             }
         }
 
@@ -172,25 +179,35 @@ class ShoppersIT {
             }
             shop.awaitField(challenged, "hold", "voided");
             assertThat(cluster.payment().amountsOf("capture", challenged)).isEmpty();
-            assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}")).isEqualTo(409);
+            assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}"))
+                    .isEqualTo(409);
         }
 
         void erase() {
-            var operator = new Storefront(cluster.url(0), cluster.file().path("operator_key").asString(), cluster.trust());
-            await().atMost(Run.PATIENCE).until(() -> operator.post("/v1/customers/" + customer + "/erase", "any", "").statusCode() == 202);
+            var operator = new Storefront(
+                    cluster.url(0), cluster.file().path("operator_key").asString(), cluster.trust());
+            await().atMost(Run.PATIENCE)
+                    .until(() -> operator.post("/v1/customers/" + customer + "/erase", "any", "")
+                                    .statusCode()
+                            == 202);
             assertThat(shop.list(customer).toString()).doesNotContain(NEW_STREET, RETURN_PATH);
             assertThat(shop.read(inGrace).path("total").asLong()).isEqualTo(1300);
         }
 
         private void requireCharged(JsonNode order, long total) throws IOException {
-            assertThat(shop.awaitField(order, "charge", "charged").path("total").asLong()).isEqualTo(total);
+            assertThat(shop.awaitField(order, "charge", "charged").path("total").asLong())
+                    .isEqualTo(total);
             assertThat(cluster.payment().amountsOf("capture", order)).containsExactly(total);
             assertThat(cluster.warehouse().executed(order)).containsOnlyOnce("reserve", "book");
         }
 
         private JsonNode waiting(String key, String sku, String card, String terms) {
             JsonNode placed = Storefront.body(place(key, sku, card, terms), 202);
-            return await().atMost(Run.PATIENCE).pollDelay(Duration.ZERO).until(() -> shop.read(placed), order -> order.at("/waits/0/state").asString("").equals("open"));
+            return await().atMost(Run.PATIENCE)
+                    .pollDelay(Duration.ZERO)
+                    .until(
+                            () -> shop.read(placed),
+                            order -> order.at("/waits/0/state").asString("").equals("open"));
         }
 
         private HttpResponse<String> place(String key, String sku, String card, String terms) {

@@ -1,14 +1,14 @@
 package larkspur.cli;
 
-import java.net.http.HttpRequest.BodyPublishers;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.transport.Trust;
 import tools.jackson.databind.JsonNode;
 
@@ -36,7 +36,9 @@ record Simulator(URI url) {
     /** Plays the shopper of an order whose card has met a challenge. */
     void passChallenge(JsonNode order) throws IOException, InterruptedException {
         String body = "{\"payment_reference\": %s, \"passed\": true}".formatted(order.path("payment_reference"));
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("/sim/challenges")).POST(BodyPublishers.ofString(body)).build();
+        HttpRequest request = HttpRequest.newBuilder(url.resolve("/sim/challenges"))
+                .POST(BodyPublishers.ofString(body))
+                .build();
         Storefront.body(Trust.SYSTEM.blockingClient().send(request, BodyHandlers.ofString()), 200);
     }
 
@@ -50,11 +52,16 @@ record Simulator(URI url) {
 
     /** The operations that moved money or goods for an order, in order. */
     List<String> executed(JsonNode order) throws IOException {
-        return executedCalls(order).map(call -> call.path("operation").asString()).toList();
+        return executedCalls(order)
+                .map(call -> call.path("operation").asString())
+                .toList();
     }
 
     List<Long> amountsOf(String operation, JsonNode order) throws IOException {
-        return executedCalls(order).filter(call -> call.path("operation").asString().equals(operation)).map(call -> call.path("amount").asLong()).toList();
+        return executedCalls(order)
+                .filter(call -> call.path("operation").asString().equals(operation))
+                .map(call -> call.path("amount").asLong())
+                .toList();
     }
 
     private Stream<JsonNode> executedCalls(JsonNode order) throws IOException {
