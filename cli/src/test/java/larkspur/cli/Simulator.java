@@ -60,7 +60,7 @@ record Simulator(URI url) {
     List<Long> amountsOf(String operation, JsonNode order) throws IOException {
         return executedCalls(order)
                 .filter(call -> call.path("operation").asString().equals(operation))
-                .map(call -> call.path("amount").asLong())
+                .map(call -> call.at("/contents/amount").asLong())
                 .toList();
     }
 
