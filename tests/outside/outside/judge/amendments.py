@@ -1,4 +1,4 @@
-"""What the manual promises of amendments. Each of these orders has at most one, and no restore.
+"""What the manual promises of amendments. Each of these orders has at most one. `restores` holds it across a restore.
 
 `effects` holds its booking, its capture and the stock against what it shows in the end.
 """

@@ -231,8 +231,8 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                     most = sum(call.start < seen.end for call in asked)
                     verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)
                 cancelled = seen.view.status == "cancelled" and order.id not in evidence.record.returned
-                timed_out = order.waits() and seen.view.reason == "wait_timed_out"  # which D23 judges
-                cancelled = cancelled and not timed_out
+                timed_out = order.may_time_out() and seen.view.reason == "wait_timed_out"  # which D23 judges
+                cancelled = cancelled and not timed_out and not evidence.may_have_lost_its_address(order)
                 for verb, done in (("replay", replays > 0), ("cancel", cancelled)):
                     if done:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)

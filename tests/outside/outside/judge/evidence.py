@@ -8,6 +8,7 @@ from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
 from ..record import Call, Entry, Fault, Intent, Record, View, after_erasure, digest, mark, total
+from .amended import as_placed
 from .limits import DATE_ERROR_S, LEAST_MARGIN_S, MOST_MARGIN_S
 from .restores import forgotten
 
@@ -68,6 +69,9 @@ class Order:
     def waits(self) -> list[dict[str, Any]]:
         return self.intent.body.get("waits", []) if self.intent else []
 
+    def may_time_out(self) -> bool:
+        return bool(self.waits()) or (self.intent is not None and "on_shortage" in self.intent.body)
+
     def renewable_from(self, hold: Effect) -> float:
         """An order with a wait replaces a hold by itself, but only one that has stood until its end was near."""
         near = hold.entry.expires - margin_s(hold.entry)
@@ -121,7 +125,7 @@ class Order:
 
 class Evidence:
     def __init__(self, record: Record) -> None:
-        self.record = record
+        self.record = record = as_placed(record)
         self.clock_error_s = record.setup.clock_error_s
         self.slack_s = CLOCK_SLACK_S + self.clock_error_s
         self.shards = range(len(record.setup.shard_ends)) if record.shard is None else [record.shard]
@@ -175,6 +179,12 @@ class Evidence:
         calls = self._requests.get((verb, order.id), [])
         return [call for call in calls if forgotten(self.record.restores, call.start, call.end)]
 
+    def may_have_lost_its_address(self, order: Order) -> bool:
+        """No note holds a new address, so a restore cancels such an order unless it is booked."""
+        moved = order.intent is not None and "ship_to" in (order.intent.amendment or {})
+        calls = (call for call in self.calls["amend"] if call.order == order.id)
+        return moved and any(forgotten(self.record.restores, call.start, call.end) for call in calls)
+
     def may_need_the_archive(self, call: Call, away: Fault) -> bool:
         """A request about one order needs it only if that order's fate was decided before the archive went away."""
         if call.kind == "place":
@@ -205,11 +215,6 @@ class Evidence:
         if view.erased and order.intent and view.digest == digest(after_erasure(order.intent.body)):
             # It has lost exactly what an erasure takes. Whether it should have is for `after_sales` to say.
             view = view._replace(intent=order.intent.number, digest=digest(order.intent.body))
-        if view.amended and order.intent and order.intent.amendment:
-            placed, amended = order.intent.body, order.intent.amended().body
-            if (view.digest, view.total) == (digest(amended), total(amended)):
-                # It shows exactly its amendment. Whether it should is for `amendments` to say.
-                view = view._replace(digest=digest(placed), total=total(placed))
         order.sightings.append(Sighting(call.start, call.end, call.kind, call.node, view))
         if call.kind == "place":
             order.accepted = min(order.accepted, call.end)

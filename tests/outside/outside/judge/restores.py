@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, goods, mark, total
+from .amended import as_placed
 
 STEP_ORDER = ("payment", "stock", "shipping", "done")
 VERSION_BITS = 42  # each recovery raises the bits above these
@@ -42,6 +43,7 @@ def without_the_forgotten(record: Record) -> Record:
     """Requests of a forgotten time stay in the record as unanswered, since they may explain what a provider did."""
     if not record.restores:
         return record
+    record = as_placed(record)
     newer = _newer_than_a_copy(record)
     lost = _lost_unheard(record, newer)
     returned = _returned(record, newer)
@@ -98,6 +100,9 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             if any(call.kind == "pass" and call.end < restore.restored_at for call, _ in sightings[order]):
                 stood = all(view.reason != "wait_timed_out" for view in later)
                 yield Probe("D23", stood, f"a restore lost a pass: {was}, then {later[-1]}")
+            if was.amended:
+                kept = all(view.amended for view in later)
+                yield Probe("D25", kept, f"a restore lost an amendment: {was}, then {later[0]}")
             if was.refunds:
                 kept = all({each[:2] for each in was.refunds} <= {each[:2] for each in view.refunds} for view in later)
                 yield Probe("D19", kept, f"a restore lost a refund: {was}, then {later[0]}")

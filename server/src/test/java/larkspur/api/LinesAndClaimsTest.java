@@ -50,6 +50,24 @@ class LinesAndClaimsTest {
         assertThat(rig.cluster.asked).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'quantities':null}                | quantities            | array
+            {'quantities':[]}                  | quantities            | 1
+            {'quantities':[1,-1]}              | quantities[1]         | from 0
+            {'quantities':[1.5]}               | quantities[0]         | whole number
+            {'quantities':['1']}               | quantities[0]         | whole number
+            {'quantity':[1]}                   | quantity              | field
+            {'adjustments':null}               | adjustments           | array
+            {'adjustments':[{'kind':'tax'}]}   | adjustments[0].amount | missing
+            {'ship_to':null}                   | ship_to               | object
+            {'ship_to':{'city':'Leeds'}}       | ship_to.name          | missing
+            """)
+    void aBadAmendmentIsNamed(String body, String field, String cause) {
+        assertInvalid(rig.post(ORDERS + "/o1/waits/grace/pass", PLACING, body.replace('\'', '"')), field, cause);
+        assertThat(rig.cluster.asked).isEmpty();
+    }
+
     @Test
     void claimsThatMeanTheSameGiveTheSameBasket() {
         String first = CLAIM.formatted("a", "2030-01-01") + "," + CLAIM.formatted("b", "2030-01-01T00:00:00Z");
