@@ -244,6 +244,32 @@ test("an analyst finds an order that waits for her, and can pass only her own wa
   await listed("");
 });
 
+test("support drops a line and corrects the address in a grace period", async () => {
+  const placed = await cluster.place("gil", {
+    lines: [
+      { sku: "TEAPOT", quantity: 2, unit_price: 1000 },
+      { sku: "CUP", quantity: 1, unit_price: 300 },
+    ],
+    adjustments: [{ kind: "discount", amount: -230 }],
+    // biome-ignore lint/suspicious/noThenProperty: the API names this field
+    waits: [{ name: "grace", before: "shipping", timeout: "1h", then: "pass" }],
+  });
+  const page = await consoleOf("sam", "read pass:grace", `orders/gil/${placed.id}`);
+  await button(page, "Amend at grace…").click();
+  await button(page, "Amend and pass").click();
+  await sees(page, "Nothing is changed yet.");
+  await page.getByLabel("Units of CUP").fill("0");
+  await page.getByLabel("Discount").fill("2");
+  await page.getByText("Another address").click();
+  await page.getByLabel("City").fill("Leeds");
+  await inspect(page, "staff-amendment");
+  await button(page, "Amend and pass").click();
+  await sees(page, "Passed by sam");
+
+  const { total, ship_to } = await reaches(placed, (order) => order.charge === "charged");
+  assert.deepEqual([total, ship_to], [1800, { ...placed.ship_to, city: "Leeds" }]);
+});
+
 test("a provider's slow minute still shows after a reload, beside each node and shard", async () => {
   await cluster.setFaults("warehouse", [{ fault: "slow", operation: "book", delay_ms: 1500 }]);
   await reaches(await cluster.place("eve"), (order) => order.charge === "charged");

@@ -40,6 +40,7 @@ public final class Pages implements HttpHandler {
                     "larkspur/pages",
                     "console/latency.js",
                     "console/actions.js",
+                    "console/amend.js",
                     "console/timeline.js",
                     "console/waits.js")
             .assets("META-INF/resources/webjars/uplot/1.6.30/dist", "uPlot.esm.js", "uPlot.min.css");

@@ -53,7 +53,7 @@ class LinesAndClaimsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             {'quantities':null}                | quantities            | array
-            {'quantities':[]}                  | quantities            | 1
+            {'quantities':[]}                  | quantities            | empty
             {'quantities':[1,-1]}              | quantities[1]         | from 0
             {'quantities':[1.5]}               | quantities[0]         | whole number
             {'quantities':['1']}               | quantities[0]         | whole number

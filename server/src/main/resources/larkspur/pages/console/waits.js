@@ -4,6 +4,7 @@ import { url } from "../http.js";
 import { html } from "../lit-html.js";
 import { receipt } from "../order-card.js";
 import { awaits } from "../wording.js";
+import { proposeAmendment } from "./amend.js";
 import { confirm } from "./confirm.js";
 import { author, section, table } from "./parts.js";
 import { api, may } from "./session.js";
@@ -37,19 +38,20 @@ function standing(wait) {
   }
 }
 
+const pathOf = (order, name) => url`/v1/customers/${order.customer}/orders/${order.id}/waits/${name}/pass`;
+
 function proposePass(order, { name }) {
   let note = "";
   const onInput = (event) => {
     note = event.target.value.trim();
   };
-  const path = url`/v1/customers/${order.customer}/orders/${order.id}/waits/${name}/pass`;
   return confirm("pass", `Pass the wait ${name}?`, () => ({
     content: html`${receipt(order)}<label class="field"><span>A note, which the shopper can read</span>
       <input maxlength="255" autocomplete="off" @input=${onInput}></label>`,
     button: "Pass wait",
     subject: order.id,
     act: async () => {
-      await api(path, { method: "POST", body: note ? { note } : {} });
+      await api(pathOf(order, name), { method: "POST", body: note ? { note } : {} });
     },
   }));
 }
@@ -61,14 +63,18 @@ export function waits(order) {
   const mayPass = (wait) =>
     ["ahead", "open"].includes(wait.state) &&
     !wait.needs &&
-    wait.name !== "shortage" &&
+    (wait.name !== "shortage" || wait.state === "open") &&
     !awaits(order, "cancellation") &&
     may(`pass:${wait.name}`);
+  const buttons = (wait) => html`<div class="row">
+    ${wait.name === "shortage" ? "" : html`<button @click=${() => proposePass(order, wait)}>Pass ${wait.name}…</button>`}
+    ${wait.before === "confirm" || !order.ship_to ? "" : html`<button @click=${() => proposeAmendment(order, wait.name, pathOf(order, wait.name))}>Amend at ${wait.name}…</button>`}
+  </div>`;
   const rows = table(order.waits, (wait) => wait.name, {
     Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
     State: (wait) =>
       html`${standing(wait)}${wait.note ? html`<div class="quiet small"><bdi>${wait.note}</bdi></div>` : ""}
-      ${mayPass(wait) ? html`<div><button @click=${() => proposePass(order, wait)}>Pass ${wait.name}…</button></div>` : ""}`,
+      ${mayPass(wait) ? buttons(wait) : ""}`,
   });
   return section("Waits", rows);
 }
