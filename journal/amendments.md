@@ -42,6 +42,19 @@ Dropped lines stay in calls with a quantity of 0. Leaving them out would shift t
 
 - The Stripe adapter took any smaller capture that was wholly refunded for a capture by hand that had been taken back. An amended order's own capture looks the same. It is now marked in the intent's metadata.
 - The first P35 held that a pass which only ever got a 409 had changed nothing. Five of 60 seeds showed otherwise: a pass takes effect, its order is cancelled, and the waiting request then hears `wait_closed`.
+- A pass could overtake the check for sold-out items, whose end then started payment with the amended total and the original lines. Seed 394000000021 found it.
+
+## On real processes
+
+These ran on three cores of a busy Intel Xeon server, with three nodes at first, and with `olist` at 40 orders a second. They say nothing about speed.
+
+| Run | Orders | Checkouts | Amendments | Refunds | `verify` |
+|---|---|---|---|---|---|
+| `chaos --workload olist --rate 40 --seed 1`, all 25 faults | 34,473 | 2,525 | 1,475 | 4,748 | Passes |
+| Every disk is lost in mid-load, and restored from a backup with `backup-wait` | 3,279 | 236 | 174 | 435 | Passes |
+| The same without `backup-wait` | 2,943, of which the restore lost 6 | | | | Passes |
+
+`ShoppersIT` takes challenges, other cards, amendments and eight tabs through two kills, a split, a restore to before the split, and an erasure.
 
 ## What is left
 

@@ -922,6 +922,11 @@ A second reader accepts these, and **tightened** the last: any order could be ca
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
 
 A second reader accepts these from their diffs, except that it did not compare `GrowthTest`. `ClientKeysTest` keeps its bounds to the millisecond, and `SealedReplicasTest` and `SealedCopies` ask for more.
+
+## Amendments across restores, and claims
+
+| Test | Change | Why it is as strict |
+|---|---|---|
 | The outside check, P19, P20 and D23 | A booking, a capture and the units sold are held against the amended body if the order ends amended. A view that shows exactly its amendment is compared as its original | D25 requires a request for that, and that an acknowledged amendment stands. Any other order is judged as before |
 | `verify`, P35 | A repeated pass with an address need not stand if its answer shows that the order has lost its address | Nothing is left to compare it with, and the manual says so. Seed 394000000000 |
 | `verify`, P18 | A free order that a restore has lost is traced to its request although its reservation was amended | Its metadata must still match, and P19 then judges the lines. Seed 394000000070 |
