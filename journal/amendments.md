@@ -52,7 +52,7 @@ These ran on three cores of a busy Intel Xeon server, with three nodes at first,
 |---|---|---|---|---|---|
 | `chaos --workload olist --rate 40 --seed 1`, all 25 faults | 34,473 | 2,525 | 1,475 | 4,748 | Passes |
 | Every disk is lost in mid-load, and restored from a backup with `backup-wait` | 3,279 | 236 | 174 | 435 | Passes |
-| The same without `backup-wait` | 2,943, of which the restore lost 6 | | | | Passes |
+| The same without `backup-wait` | 2,943, of which the restore lost 6 | 207 | 145 | 389 | Passes |
 
 `ShoppersIT` takes challenges, other cards, amendments and eight tabs through two kills, a split, a restore to before the split, and an erasure.
 

@@ -931,5 +931,5 @@ A second reader accepts these from their diffs, except that it did not compare `
 | `verify`, P35 | A repeated pass with an address need not stand if its answer shows that the order has lost its address | Nothing is left to compare it with, and the manual says so. Seed 394000000000 |
 | `verify`, P18 | A free order that a restore has lost is traced to its request although its reservation was amended | Its metadata must still match, and P19 then judges the lines. Seed 394000000070 |
 | `verify`, P6 | A wait of a called-off order may go from `passed` to `closed` between two recoveries | The first had shown a pass that came too late. It applies only to an order that a recovered shard already showed as called off. Seed 394000000053 |
-| The outside check, P13 | An order may be cancelled unasked if a restore has gone back before the pass that gave it a new address. A shortage's timeout counts as a wait's | The manual says both. No other amended order is excused, and D25 requires that an amendment outlasts a restore |
+| The outside check, P13 | An order may be cancelled unasked if a restore has gone back before the pass that gave it a new address. A shortage's timeout counts as a wait's | The manual says both. No other amended order is excused, and D25 requires that an amendment outlasts a restore and that a shortage gets its time |
 | `verify`, P33 | An order counts in the timeline of its first call, if that is earlier than that of its first sighting | It still counts in exactly one. Seed 64009747402 took orders from before and after a restore for one timeline's, since none had been seen before a second restore |

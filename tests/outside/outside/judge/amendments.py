@@ -30,4 +30,13 @@ def a_part_is_booked_only_if_it_was_accepted(evidence: Evidence, verdicts: Verdi
             verdicts.expect("D25", accepted, "booked though its shortage was never accepted", *order.entries)
 
 
-CHECKS = (only_an_amendment_changes_an_order, a_part_is_booked_only_if_it_was_accepted)
+def a_shortage_gets_its_time(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        if order.intent and (terms := order.intent.body.get("on_shortage")):
+            due = order.first("partly_reserved") + int(terms["timeout"].removesuffix("s")) - evidence.slack_s
+            for seen in order.sightings:
+                if seen.view.reason == "wait_timed_out":
+                    verdicts.expect("D25", due < seen.end and not seen.view.amended, "timed out without cause", seen)
+
+
+CHECKS = (only_an_amendment_changes_an_order, a_part_is_booked_only_if_it_was_accepted, a_shortage_gets_its_time)

@@ -172,13 +172,14 @@ class ShoppersIT {
             assertThat(shop.read(inGrace).path("ship_to").toString()).doesNotContain("High Street");
         }
 
-        /** The shopper passes the challenge too late. */
+        /** A recovery ends the checkouts that were open. */
         void requireCheckoutsRejected() throws IOException, InterruptedException {
             for (JsonNode order : List.of(challenged, declined)) {
                 shop.awaitField(order, "status", "rejected");
             }
-            shop.awaitField(challenged, "hold", "voided");
-            assertThat(cluster.payment().amountsOf("capture", challenged)).isEmpty();
+            shop.awaitField(challenged, "hold", "none");
+assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void");
+            
             assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}"))
                     .isEqualTo(409);
         }

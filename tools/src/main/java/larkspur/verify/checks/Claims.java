@@ -35,8 +35,11 @@ record Claims(CustomerEvidence customer, Map<String, List<OrderEvidence>> orders
         if (origin == null || end == null || end.isCalledOff() || end.order().getBasketLost()) {
             return;
         }
-        // An order whose 202 was lost may first be seen several recoveries later, but its calls tell when it was placed.
-long timeline = order.calls().stream().flatMapToLong(call -> Recoveries.timelineOf(call).stream()).reduce(Recoveries.timelineIn(order.states().getFirst().order()), Math::min);
+        // An order whose 202 was lost may first be seen several recoveries later, but its calls tell when it was
+        // placed.
+        long timeline = order.calls().stream()
+                .flatMapToLong(call -> Recoveries.timelineOf(call).stream())
+                .reduce(Recoveries.timelineIn(order.states().getFirst().order()), Math::min);
         for (AskedClaim claim : origin.request().getClaimsList()) {
             findings.count(P33, 1);
             int units = standing.merge(new Count(claim.getName(), timeline), claim.getQuantity(), Integer::sum);
