@@ -178,8 +178,8 @@ class ShoppersIT {
                 shop.awaitField(order, "status", "rejected");
             }
             shop.awaitField(challenged, "hold", "none");
-assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void");
-            
+            assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void");
+
             assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}"))
                     .isEqualTo(409);
         }
