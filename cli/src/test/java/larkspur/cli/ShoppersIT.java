@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +35,7 @@ class ShoppersIT {
     private static final String ON_SHORTAGE = """
             "on_shortage": {"timeout": "1h"}""";
     private static final String CLAIM = """
-            "claims": [{"name": "sale", "quantity": 1, "limit": 2, "until": "%s"}]""".formatted(Instant.now().plus(Duration.ofDays(1)));
+            "claims": [{"name": "sale", "quantity": 1, "limit": 2, "until": "2099-01-01"}]""";
     private static final String MOVE = """
             {"quantities": [1, 1], "ship_to": {"name": "A. Shopper", "line1": "%s", "city": "Leeds", "postal_code": "54321", "country": "US"}}""".formatted(NEW_STREET);
 
