@@ -910,6 +910,7 @@ The reader did not compare the last two rows.
 
 A second reader accepts these, and **tightened** the last: any order could be cancelled unasked with the reason `wait_timed_out`, although D23 looks only at orders with a wait. It now needs one.
 
+| The outside check, D24 | It lets a recovery reject a challenge that was open, and a renewal's decline reject one that had held | The manual states both. The first needs no `authorized` before the restore and no rejection before the copy, and the second a decline after `authorized` |
 ## Keys that expire in place, and sealed files that are mended alone
 
 | Test | Change | Why it is as strict |

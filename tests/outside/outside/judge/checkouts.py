@@ -1,7 +1,18 @@
 """What the manual promises of payments that need their shoppers. A token says what its shopper does."""
 
-from .evidence import Evidence
+import math
+
+from .evidence import Evidence, Order
 from .verdicts import Verdicts
+
+
+def _was_open_at_a_restore(evidence: Evidence, order: Order) -> bool:
+    """A recovery rejects such an order, unless the provider had told the nodes that its payment holds."""
+    return any(
+        order.sent < restore.restored_at < order.first("authorized")
+        and not any(seen.view.status == "rejected" and seen.end < restore.copied_at for seen in order.sightings)
+        for restore in evidence.record.restores
+    )
 
 
 def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -13,6 +24,9 @@ def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -
         early = any(entry.operation == "reserve" and entry.received < held_at for entry in order.entries)
         verdicts.expect("D24", not early, "goods were reserved before the payment held", *story)
         if order.audited.reason != "payment_declined":
+            continue
+        renewal_declined = order.first("authorized") < order.first("declined") < math.inf
+        if renewal_declined or _was_open_at_a_restore(evidence, order):
             continue
         verdicts.expect("D24", "_pass_" not in token, "a challenge that was passed counted as declined", *story)
         if "_fail_" not in token:

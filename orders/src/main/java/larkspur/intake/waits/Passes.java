@@ -33,6 +33,10 @@ public final class Passes {
         // The timer may be behind.
         Timeouts.endDueWaits(order);
         Wait wait = named(request.getName(), order.state().waits.getWaitsList()).orElse(null);
+        // This very request has let the order go on, so a cancellation that has come since must not make it a refusal.
+        if (wait != null && whole.getWished() && wait.getState() == Wait.State.PASSED) {
+            return accepted(request, order.show());
+        }
         if (wait == null || order.state().isFinal() || Shortages.isHidden(wait)) {
             return outcome(request, order.show()).setRepeated(!whole.getWished());
         }
@@ -76,9 +80,10 @@ public final class Passes {
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
                 wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
-        if (!passed || order.getStatus() == Status.CANCELLED) {
-            return Storefront.refuse(Refusal.WAIT_CLOSED);
-        }
+        return passed && order.getStatus() != Status.CANCELLED ? accepted(request, order) : Storefront.refuse(Refusal.WAIT_CLOSED);
+    }
+
+    private static Reply.Builder accepted(PassWait request, Order order) {
         return request.hasAmendment() && !new AmendingPass(request).isPartOf(order.getAmendment())
                 ? Storefront.refuse(Refusal.WAIT_PASSED)
                 : Reply.newBuilder().setOrder(order);

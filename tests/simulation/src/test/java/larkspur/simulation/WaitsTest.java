@@ -113,6 +113,26 @@ class WaitsTest {
         });
     }
 
+    @Test
+    void aPassThatHasTakenEffectIsNotRefusedForACancellationBehindIt() {
+        run(shop -> {
+            SeenOrder order = place(shop, "payment", LONG, "cancel");
+            shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'void':{'p50':500,'p99':500}}}");
+            shop.fail("refuse unbook");
+            List<Exchange> answers = new ArrayList<>();
+            shop.world.clients.shop(Clients.passing(order, "gate"), answers::add);
+            shop.world.simulation.runFor(Duration.ofMillis(100));
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.heal();
+            shop.idle(1);
+
+            assertThat(state(shop.read(order))).isEqualTo("passed");
+            assertThat(answers).extracting(Exchange::getHttpStatus).containsExactly(202);
+            assertThat(pass(shop, order).getProblem()).isEqualTo("wait_closed");
+        });
+    }
+
     /** Stock hears intake's start long after it would have heard payment pass the cancellation on. */
     @Test
     void aCancellationDoesNotOvertakeTheStartThatFollowsAWait() {
