@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import larkspur.intake.backlog.UnreadAtSplit;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,10 +39,9 @@ final class IntakeSplit {
 
     private IntakeSplit() {}
 
+    /** One that can't be read may be. */
     static boolean isOpen(Rows rows, ByteString order) {
-        return StoredOrder.tallyOfRow(rows, order)
-                .filter(tally -> tally != Backlogs.Tally.FINISHED)
-                .isPresent();
+        return StoredOrder.tallyOfRow(rows, order).map(tally -> tally != Backlogs.Tally.FINISHED).orElse(true);
     }
 
     static Optional<String> waitsFor(Transaction tx, Backlogs backlogs) {
@@ -74,7 +74,7 @@ final class IntakeSplit {
         open.stream()
                 .filter(half::goesToChild)
                 .forEach(key ->
-                        StoredOrder.tallyOfRow(tx, key).ifPresent(tally -> childs.put(new OrderRef(key), tally)));
+                        StoredOrder.tallyOfRow(tx, key).ifPresentOrElse(tally -> childs.put(new OrderRef(key), tally), () -> UnreadAtSplit.keep(tx, half, key)));
         backlogs.divide(tx, half, childs);
 
         Stream.of(

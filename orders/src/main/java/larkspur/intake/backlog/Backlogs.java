@@ -284,6 +284,17 @@ public final class Backlogs {
         Tables.TOTALS.set(tx, (half.isChild() ? child : parent).build());
     }
 
+    /** Does for one order what {@link #divide} could not. The change is 1 in the child, and -1 in the parent. */
+    static void countLate(Transaction tx, OrderRef order, Tally tally, int change) {
+        if (tally != Tally.WAITING) {
+            Totals.Builder next = add(totals(tx).toBuilder(), tally, change);
+            if (tally == Tally.PENDING && change < 0) {
+                PendingAges.leave(next, order.stamp());
+            }
+            Tables.TOTALS.set(tx, next.setAccepted(next.getAccepted() + (isSettled(tally) ? 0 : change)).build());
+        }
+    }
+
     private static boolean isSettled(Tally tally) {
         return tally == Tally.FINISHING || tally == Tally.FINISHED;
     }

@@ -57,6 +57,9 @@ public enum Feature {
     WAITS(6),
     /** A pass may amend its order, and an order may wait for its shopper when the warehouse has only a part of it. */
     AMENDMENTS(6),
+
+    /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
+    LATE_SPLIT_COUNTS(6),
     ;
 
     private final int firstVersion;

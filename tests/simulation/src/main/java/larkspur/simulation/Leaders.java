@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.intake.v1.Totals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -369,6 +370,21 @@ final class Leaders {
             }
         }
         return left;
+    }
+
+    /** Names the shards that count any order as unfinished. One that counts too few could hide another's excess in the cluster's sum. */
+    List<String> withOpenCounts() {
+        List<String> found = new ArrayList<>();
+        for (int shard = 0; shard < shards(); shard++) {
+            Term term = newest.get(plan.groupOf("intake", shard));
+            ByteString row = term == null || !term.isServing() ? null : term.store.get(firstByte("intake", 't'));
+            Totals totals = Bytes.decode(Totals.parser(), Objects.requireNonNullElse(row, ByteString.EMPTY));
+            List<Long> counts = List.of(totals.getPending(), totals.getReplaying(), totals.getResumed(), totals.getWaiting(), totals.getStuckAtPayment(), totals.getStuckAtStock(), totals.getStuckAtShipping(), totals.getFinishing());
+            if (counts.stream().anyMatch(count -> count != 0)) {
+                found.add("Shard " + shard + " still counts unfinished orders: " + counts);
+            }
+        }
+        return found;
     }
 
     /** Names the groups that have no leader, are closed, or wait for a provider to take their fence. */

@@ -46,8 +46,29 @@ class DivisionTest {
         });
     }
 
-    @Test
-    void queuedCallsAreDividedInSmallEntriesAndAPowerCutBetweenThemMiscountsNothing() {
+    /** The bug strikes always, or in one half and not in the other. The judge then wants each shard's counts to end at zero. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.5})
+    void ordersThatASplitCannotReadAreCountedByTheirOwnHalf(double share) {
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            shop.place(1);
+            shop.fail("refuse capture");
+            for (int order = 0; order < 10; order++) {
+                shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER));
+            }
+            shop.idle(1);
+            shop.world.fleet.poison().set("intake", share);
+
+            shop.splitTo(2);
+            shop.world.fleet.poison().set("intake", 0);
+            shop.idle(1);
+
+            assertThat(shop.world.fleet.leaders().withOpenCounts()).contains("Shard 1 still counts unfinished orders: [0, 0, 0, 0, 0, 0, 0, 10]");
+            shop.heal();
+        });
+    }
+
+    @Test void queuedCallsAreDividedInSmallEntriesAndAPowerCutBetweenThemMiscountsNothing() {
         run(9000, shop -> {
             JsonNode backlog = shop.get("/v1/cluster").get("backlog");
             shop.askForShards(2);
