@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import larkspur.intake.backlog.UnreadAtSplit;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.Loans;
+import larkspur.intake.backlog.UnreadAtSplit;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.keys.KeyEpochs;
 import larkspur.intake.keys.RefusalFence;
@@ -41,7 +41,9 @@ final class IntakeSplit {
 
     /** One that can't be read may be. */
     static boolean isOpen(Rows rows, ByteString order) {
-        return StoredOrder.tallyOfRow(rows, order).map(tally -> tally != Backlogs.Tally.FINISHED).orElse(true);
+        return StoredOrder.tallyOfRow(rows, order)
+                .map(tally -> tally != Backlogs.Tally.FINISHED)
+                .orElse(true);
     }
 
     static Optional<String> waitsFor(Transaction tx, Backlogs backlogs) {
@@ -73,8 +75,10 @@ final class IntakeSplit {
         Map<OrderRef, Backlogs.Tally> childs = new LinkedHashMap<>();
         open.stream()
                 .filter(half::goesToChild)
-                .forEach(key ->
-                        StoredOrder.tallyOfRow(tx, key).ifPresentOrElse(tally -> childs.put(new OrderRef(key), tally), () -> UnreadAtSplit.keep(tx, half, key)));
+                .forEach(key -> StoredOrder.tallyOfRow(tx, key)
+                        .ifPresentOrElse(
+                                tally -> childs.put(new OrderRef(key), tally),
+                                () -> UnreadAtSplit.keep(tx, half, key)));
         backlogs.divide(tx, half, childs);
 
         Stream.of(

@@ -291,7 +291,10 @@ public final class Backlogs {
             if (tally == Tally.PENDING && change < 0) {
                 PendingAges.leave(next, order.stamp());
             }
-            Tables.TOTALS.set(tx, next.setAccepted(next.getAccepted() + (isSettled(tally) ? 0 : change)).build());
+            Tables.TOTALS.set(
+                    tx,
+                    next.setAccepted(next.getAccepted() + (isSettled(tally) ? 0 : change))
+                            .build());
         }
     }
 

@@ -7,9 +7,9 @@ import larkspur.events.OrderRef;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.OrderRow;
-import larkspur.spi.Bytes;
 import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
+import larkspur.spi.Bytes;
 import larkspur.spi.Half;
 import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
@@ -38,7 +38,8 @@ public final class UnreadAtSplit {
         if (!rows.isEmpty() && Feature.LATE_SPLIT_COUNTS.isOnAt(tx.clusterVersion())) {
             int first = (half.isChild() ? half.whole().upperHalf() : half.whole()).first();
             ByteString bucket = Bytes.of(first).substring(Long.BYTES - Short.BYTES);
-            ByteString subject = bucket.concat(Bytes.ofByte(half.isChild() ? 1 : -1)).concat(order);
+            ByteString subject =
+                    bucket.concat(Bytes.ofByte(half.isChild() ? 1 : -1)).concat(order);
             COPIES.set(tx, tx.elapsedMillis(), subject, rows.getFirst());
         }
     }

@@ -93,8 +93,10 @@ public final class Tables {
             new Table<>('b', UInt32Value.getDefaultInstance()).inSection('T');
 
     /** By bucket. */
-    public static final Table<OrderRow> UNREAD_AT_SPLIT = new Table<>('b', OrderRow.getDefaultInstance()).inSection('U');
- public static final Table<UInt64Value> WAITING_COUNTS =
+    public static final Table<OrderRow> UNREAD_AT_SPLIT =
+            new Table<>('b', OrderRow.getDefaultInstance()).inSection('U');
+
+    public static final Table<UInt64Value> WAITING_COUNTS =
             new Table<>('b', UInt64Value.getDefaultInstance()).inSection('N');
 
     /** The orders whose payments wait for their shoppers, by order. */

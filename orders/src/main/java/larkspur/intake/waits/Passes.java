@@ -80,7 +80,9 @@ public final class Passes {
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
                 wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
-        return passed && order.getStatus() != Status.CANCELLED ? accepted(request, order) : Storefront.refuse(Refusal.WAIT_CLOSED);
+        return passed && order.getStatus() != Status.CANCELLED
+                ? accepted(request, order)
+                : Storefront.refuse(Refusal.WAIT_CLOSED);
     }
 
     private static Reply.Builder accepted(PassWait request, Order order) {

@@ -224,7 +224,10 @@ final class Closing {
         if (backlog.get("accepted").asLong() != orders
                 || Stream.of("moving", "stuck", "waiting", "finishing", "dead_letters")
                         .anyMatch(count -> backlog.get(count).asLong() != 0)) {
-            failures.add("With " + orders + " orders listed, the backlog reads " + backlog); } else { failures.addAll(world.fleet.leaders().withOpenCounts()); }
+            failures.add("With " + orders + " orders listed, the backlog reads " + backlog);
+        } else {
+            failures.addAll(world.fleet.leaders().withOpenCounts());
+        }
     }
 
     /** The cluster's counts, once every shard answers. */

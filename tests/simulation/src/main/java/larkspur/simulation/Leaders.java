@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.intake.v1.Totals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import larkspur.engine.v1.StoredFence;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.Totals;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
 import larkspur.platform.ShardRange;
@@ -379,7 +379,15 @@ final class Leaders {
             Term term = newest.get(plan.groupOf("intake", shard));
             ByteString row = term == null || !term.isServing() ? null : term.store.get(firstByte("intake", 't'));
             Totals totals = Bytes.decode(Totals.parser(), Objects.requireNonNullElse(row, ByteString.EMPTY));
-            List<Long> counts = List.of(totals.getPending(), totals.getReplaying(), totals.getResumed(), totals.getWaiting(), totals.getStuckAtPayment(), totals.getStuckAtStock(), totals.getStuckAtShipping(), totals.getFinishing());
+            List<Long> counts = List.of(
+                    totals.getPending(),
+                    totals.getReplaying(),
+                    totals.getResumed(),
+                    totals.getWaiting(),
+                    totals.getStuckAtPayment(),
+                    totals.getStuckAtStock(),
+                    totals.getStuckAtShipping(),
+                    totals.getFinishing());
             if (counts.stream().anyMatch(count -> count != 0)) {
                 found.add("Shard " + shard + " still counts unfinished orders: " + counts);
             }

@@ -52,6 +52,7 @@ class DivisionTest {
     void ordersThatASplitCannotReadAreCountedByTheirOwnHalf(double share) {
         Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
             shop.place(1);
+            shop.idle(1);
             shop.fail("refuse capture");
             for (int order = 0; order < 10; order++) {
                 shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER));
@@ -63,12 +64,14 @@ class DivisionTest {
             shop.world.fleet.poison().set("intake", 0);
             shop.idle(1);
 
-            assertThat(shop.world.fleet.leaders().withOpenCounts()).contains("Shard 1 still counts unfinished orders: [0, 0, 0, 0, 0, 0, 0, 10]");
+            assertThat(shop.world.fleet.leaders().withOpenCounts())
+                    .containsExactly("Shard 1 still counts unfinished orders: [0, 0, 0, 0, 0, 0, 0, 10]");
             shop.heal();
         });
     }
 
-    @Test void queuedCallsAreDividedInSmallEntriesAndAPowerCutBetweenThemMiscountsNothing() {
+    @Test
+    void queuedCallsAreDividedInSmallEntriesAndAPowerCutBetweenThemMiscountsNothing() {
         run(9000, shop -> {
             JsonNode backlog = shop.get("/v1/cluster").get("backlog");
             shop.askForShards(2);
