@@ -161,6 +161,7 @@ final class Calls {
         add("readLatency", DefaultApi::readLatency);
         add("readHealth", DefaultApi::readHealth);
         add("listUnpaidRefunds", api -> api.listUnpaidRefunds("pending", 100, null));
+        add("listOpenWaits", api -> api.listOpenWaits("fraud", 100, null));
         add("listNodes", DefaultApi::listNodes);
         calls.add(new Call("drainNode", "unsafe", api -> api.drainNode("2")));
         calls.add(new Call("declareNodeGone", "unsafe", api -> api.declareNodeGone("2")));
