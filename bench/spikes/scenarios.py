@@ -37,8 +37,9 @@ SCENARIOS = {
         load_cores=6,
         simulators_ready_at_once=True),
     "hot": Scenario(
-        "58% of the orders go to one shard, on nodes that lose a third of their cores at random.",
-        RAMP + "25:steal=33 40:mark 55:end",
+        "58% of the orders go to one shard, while nodes lose a third of their cores at random, and then at a rate that one node can't carry.",
+        RAMP + "25:steal=33 40:mark 50:steal=0 50:rate=10000 65:mark 75:end",
+        load_cores=5,
         hot_share=0.5),
     "polls": Scenario(
         "Each order is read 30 times, on one node that shares its core with a busy process.",
