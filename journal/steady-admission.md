@@ -15,7 +15,7 @@ While the deferred work of a surge kept the loop late, the rate fell each second
 `Admission` keeps two things apart.
 
 - **A limit** follows *what fits*: the rate whose cost the loop is now bearing, divided by its busy share. That rate is 40% the last half second's and 60% the last two seconds'. The limit rises within half a second, and falls within two.
-- **A brake** goes by how long the loop has not slept, from 60 to 200 ms. It has no memory, so a stall costs only its own length.
+- **A brake** goes by how long input may have waited, from 60 to 200 ms. It has no memory, so a stall costs only its own length.
 
 Before a spell, a loop that lags goes on at its *former* rate for up to 3 s, plus a fixed reserve of 2,400 orders. A stall therefore sheds nobody, and a surge is stopped after 2,400 orders.
 
@@ -25,6 +25,17 @@ Before a spell, a loop that lags goes on at its *former* rate for up to 3 s, plu
 | A limit that creeps toward a loop that is 92% busy | The tester's prototype gained 20%. It shed in a hiccup, took 70% of the model's capacity, and failed five of the seven tests in `AdmissionTest` |
 | This rule, with the 3 s of patience for any lag | On a real node that was offered 10% too much, the queue crept up to 950 ms before the first shed. A loop that was over 90% busy before it lagged now gets only the reserve |
 | **This rule** | It passes those seven tests unchanged. `SteadyAdmissionTest` adds a model with deferred cost. |
+
+## A loop that never sleeps may keep up
+
+That rule was steady, and took far too little. On three nodes with half a core each it accepted 8,100 of 14,000 orders a second, where release 0.5.0 accepted 10,300 on a busy host and all on a quiet one.
+On twelve machines it turned orders away while the loop had 45% of its core.
+
+The brake went by how long the loop had not slept, as a bound on how long input had waited. But a fuller loop has longer ticks, and each order costs less in a larger batch. So a loop can stay awake for minutes with no queue at all, and that is where it carries most.
+The models have no such gain, so their tests passed.
+
+The poller now reports since when its oldest socket has been waiting to be read, and the brake goes by that. While the loop stays awake and keeps up, the limit grows as if it were 85% busy.
+Letting it grow whenever the loop did not lag made it swing against the brake in `SteadyAdmissionTest`.
 
 ## Who gets in
 

@@ -65,7 +65,17 @@ class LoadMonitorTest {
     @Test
     void aBacklogMayGrowWhileTheLoopHasTimeToSpareThoughItsDelaysAreLong() {
         work(50, 30, 20);
-        assertThat(mayGrow()).containsExactly(Priority.values());
+        assertThat(mayGrow()).containsExactly(Priority.NEW_ORDERS, Priority.BACKLOG, Priority.UPKEEP);
+    }
+
+    @Test
+    void aLoopThatNeverSleepsIsBehindOnlyByWhatItHasNotRead() {
+        loop.run(5, 100, 0);
+        assertThat(load.behindNanos(loop.nanoTime())).isGreaterThan(400_000_000);
+
+        load.hasReadUpTo(loop.nanoTime() - 20_000_000);
+
+        assertThat(load.behindNanos(loop.nanoTime())).isEqualTo(20_000_000);
     }
 
     @Test

@@ -1,8 +1,10 @@
 package larkspur.transport;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import larkspur.platform.Loop;
 import larkspur.platform.Ticker;
@@ -60,7 +62,10 @@ final class Poller {
     private final Ticker ticker;
     private final Ticker.Job polling;
     private final Set<Socket> polled = new LinkedHashSet<>();
-    private final SequencedSet<Socket> due = new LinkedHashSet<>();
+
+    /** With the time since which each has been due. */
+    private final SequencedMap<Socket, Long> due = new LinkedHashMap<>();
+
     private int readsInARow;
     private long requestNanos;
     private boolean answersAreDue;
@@ -97,6 +102,7 @@ final class Poller {
         while (!due.isEmpty() && loop.nanoTime() - endNanos < 0) {
             readNext();
         }
+        reportProgress();
         readOnLater();
         if (!polled.isEmpty()) {
             polling.request();
@@ -113,10 +119,19 @@ final class Poller {
         readOnLater();
     }
 
+    private void reportProgress() {
+        long oldest = loop.recentNanos();
+        for (long since : due.values()) {
+            oldest = since - oldest < 0 ? since : oldest;
+        }
+        loop.load().hasReadUpTo(oldest);
+    }
+
     private void makeDue(Kind kind) {
+        Long now = loop.recentNanos();
         for (Socket each : polled) {
             if (each.kind() == kind) {
-                due.add(each);
+                due.putIfAbsent(each, now);
             }
         }
     }
@@ -135,7 +150,8 @@ final class Poller {
     }
 
     private void readNext() {
-        Socket next = due.getFirst();
+        Map.Entry<Socket, Long> first = due.firstEntry();
+        Socket next = first.getKey();
         long startNanos = loop.nanoTime();
         Read read = next.read();
         if (next.kind() == Kind.REQUESTS) {
@@ -146,10 +162,10 @@ final class Poller {
             next.stopPolling();
         }
         if (read != Read.PART) {
-            due.removeFirst();
+            due.remove(next);
             readsInARow = 0;
         } else if (next.kind() == Kind.REQUESTS || ++readsInARow == MOST_ANSWER_READS_IN_A_ROW) {
-            due.addLast(next);
+            due.putLast(next, first.getValue());
             readsInARow = 0;
         }
     }

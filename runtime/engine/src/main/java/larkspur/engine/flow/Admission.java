@@ -39,7 +39,10 @@ public final class Admission {
     /** Even an idle loop is this busy for all that the limit knows, or one quiet moment would lift it without bound. */
     private static final double LEAST_BUSY = 0.2;
 
-    /** The brake begins when the loop has not slept for the first of these times, and leaves only the floor at the second. */
+    /** A loop that keeps up has room though it never sleeps, since each order costs less in a larger batch. */
+    private static final double MOST_BUSY_WITHOUT_LAG = 0.85;
+
+    /** The brake begins when input may have waited for the first of these times, and leaves only the floor at the second. */
     private static final double BRAKE_FROM_NANOS = 60e6;
 
     private static final double FULL_BRAKE_NANOS = 200e6;
@@ -143,14 +146,14 @@ public final class Admission {
         recentPerSecond /= 1 + seconds / RECENT_SECONDS;
         refusedPerSecond /= 1 + seconds / RECENT_SECONDS;
         lastingPerSecond /= 1 + seconds / LASTING_SECONDS;
-        long awakeNanos = load.awakeNanos(now);
-        boolean lags = awakeNanos > BRAKE_FROM_NANOS;
+        long behindNanos = load.behindNanos(now);
+        boolean lags = behindNanos > BRAKE_FROM_NANOS;
         if (!lags) {
             // A surge drains it before the lag shows.
             double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;
             reserve = Math.clamp(reserve + refill, 0, RESERVE_SECONDS * floorPerSecond);
             wasFull = load.busyShare() > FULL;
-        } else if (awakeNanos < LONGEST_LAG_NANOS && !wasFull) {
+        } else if (behindNanos < LONGEST_LAG_NANOS && !wasFull) {
             reserve += limitPerSecond * seconds;
         }
         if (!inSpell && (reserve > 0 || !lags)) {
@@ -158,8 +161,8 @@ public final class Admission {
             credit = Double.POSITIVE_INFINITY;
             return;
         }
-        followWhatFits(seconds);
-        double unbraked = Math.clamp((FULL_BRAKE_NANOS - awakeNanos) / (FULL_BRAKE_NANOS - BRAKE_FROM_NANOS), 0, 1);
+        followWhatFits(seconds, lags);
+        double unbraked = Math.clamp((FULL_BRAKE_NANOS - behindNanos) / (FULL_BRAKE_NANOS - BRAKE_FROM_NANOS), 0, 1);
         double allowed = Math.max(floorPerSecond, unbraked * limitPerSecond);
         overdraft = allowed * OVERDRAFT_SECONDS;
         credit = Math.clamp(credit + allowed * seconds, -overdraft - 1, allowed * BURST_SECONDS);
@@ -171,12 +174,13 @@ public final class Admission {
         return PART_AT_ONCE * recentPerSecond + (1 - PART_AT_ONCE) * lastingPerSecond;
     }
 
-    /** It puts all of the load down to orders, so it nears the capacity from below, and only a full loop shows that the limit is too high. */
-    private void followWhatFits(double seconds) {
-        double fits = costingPerSecond() / Math.max(LEAST_BUSY, load.busyShare());
+    /** It puts all of the load down to orders, so it nears the capacity from below, and only a loop that lags shows that the limit is too high. */
+    private void followWhatFits(double seconds, boolean lags) {
+        boolean keepsUp = !lags && load.isSaturated();
+        double fits = costingPerSecond() / Math.clamp(load.busyShare(), LEAST_BUSY, keepsUp ? MOST_BUSY_WITHOUT_LAG : 1);
         if (fits > limitPerSecond) {
             limitPerSecond += (fits - limitPerSecond) * seconds / (RISE_SECONDS + seconds);
-        } else if (load.busyShare() > FULL) {
+        } else if (!keepsUp && load.busyShare() > FULL) {
             limitPerSecond += (fits - limitPerSecond) * seconds / (FALL_SECONDS + seconds);
         }
     }
