@@ -70,6 +70,21 @@ A drain as long as its outage gives each of these nodes the work of four shards,
 **Resting before a collection.** The node watched its young generation, and withheld the backlog while that was over 84% full, so that few calls would be in flight. Survivors fell from 15 to about 11 MB, but pauses stayed near 30 ms, and the faster stretches between them made ticks longer.
 It is `rest-before-a-collection.patch` in `experiments/provider-calls/`.
 
+## A throttling provider was two thirds full
+
+Against a provider that took 4,000 calls a second, one real node settled 2,200 orders a second for five seconds, then 400 for three, and so on. It used about three quarters of the provider, and neither the gate's model nor the simulation showed it.
+
+A trace of the gate did. A tick's calls leave as one batch, and a limiter refuses the last of each. Those were always captures, so authorizations met no 429 for 3 s and were given [a rate of their own](whose-limit.md).
+A rate of that kind may grow only to four times its traffic, and a new one had counted none. So it fell to 100 calls a second, climbed for 3 s, met a 429 and joined the shared rate again.
+
+The bound now goes by what the operation has lately had served. The model got batches, with which `CapacityTest.staysFullThoughOnlyTheLastOperationOfEachBatchIsThrottled` found 35%, 69% and 84% of the capacity in use before, and over 90% in every 3 s after.
+
+## A backlog that would outlast its outage (K48)
+
+On twelve small machines the sale alone keeps a loop 60% to 70% busy, so a limit of 72% left a backlog almost nothing. Half of the nodes needed over 400 s for an outage of 90.
+A backlog that shrinks more slowly than it grew may now make the loop 1.2 times as busy, which is 86%. That fades out as its pace reaches 1.33 times that of new orders, so a node with room is no busier than before.
+Applied to all queues, it made the model's pace swing, and halved it. So it counts only as far as new calls overtake the queue, which they do when CPU is the limit.
+
 ## Where it stands
 
 The product has the pace in bold, without the limit on delay. The rest of this section is about that run on one machine. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.

@@ -37,3 +37,20 @@ These are single runs of one node on one core at 2,100 orders a second, on a mac
 The last two had other timelines and a load that lagged. In them the rehearsal in the wait raised the orders taken in the first four seconds after the opening from about 600 to about 6,800.
 
 **A cache from a real sale is probably better,** since the compiler then spends no time on the rehearsal's own shoppers and providers. It needs three nodes, two simulators and a load, which a node's machine has no memory for. We chose one way that works everywhere. Training the release's cache on a real sale is the next thing to measure.
+
+## Ready sooner, and warmer later
+
+On twelve machines the nodes stood idle for 70 s between their start and the sale, and their compilers then took a third of the core for its first 10 to 20 s. Yet a start took 20 to 26 s, of which 5 went to the heap's pages and 12 to the rehearsal.
+So a node with the cache that founds a cluster now rehearses for 8 s, and is ready. It then claims its heap and rehearses on, at a low priority, until it has had 20,000 orders or gets 100 requests in a second. After a cold start it does the same.
+A node that joins or returns to a cluster at work does all of its warming up first, as before. With 5 s the rehearsal confirmed no order at all, since its own cluster takes that long to form.
+
+The price is that a sale which begins in the very second of readiness meets a colder node than it did.
+
+## TLS
+
+Behind nginx, three cold nodes were full at 1,000 orders a second, and thousands of orders ended in doubt. The rehearsal had no TLS and no HTTP/1.1. A node with TLS now rehearses both, with a throw-away authority and connections that come and go.
+The training has them for a quarter of its shoppers, which made the cache 104 MB in place of 90. The gain was not measured by itself, since the benchmark got a ramp at the same time.
+
+## A node's own training
+
+One node without a cache ran at 10 orders a second. It began its training five minutes after its start, had the cache about a minute later, and its slowest accept took 58 ms. `verify` passed. The image's training has still not run.

@@ -91,8 +91,11 @@ class Stage:
 
     def payment(self, state: str) -> None:
         """down, hanging or up."""
-        faults = {"down": [{"fault": "refuse"}], "hanging": [{"fault": "hang"}], "up": []}[state]
-        self.cluster.ask(self.cluster.provider("payment") + "/sim/faults", faults)
+        self._set_provider("payment", state)
+
+    def warehouse(self, state: str) -> None:
+        """The same."""
+        self._set_provider("warehouse", state)
 
     def capacity(self, calls: str) -> None:
         """R: payment takes R calls a second, and collapses under 1.5 times as many."""
@@ -114,6 +117,10 @@ class Stage:
         """The load offers no more."""
         self.hog("")
         self.steal("0")
+
+    def _set_provider(self, name: str, state: str) -> None:
+        faults = {"down": [{"fault": "refuse"}], "hanging": [{"fault": "hang"}], "up": []}[state]
+        self.cluster.ask(self.cluster.provider(name) + "/sim/faults", faults)
 
     def _signal(self, nodes: str, number: signal.Signals) -> None:
         for node in numbers(nodes):

@@ -26,7 +26,7 @@ SCENARIOS = {
     "sick": Scenario(
         "One node is frozen, slow, killed and rebuilt, and then another is killed while it warms up.",
         RAMP + "25:freeze=0 29:thaw=0 37:disk=80 45:disk=0 51:kill=1 54:wipe=1 54:start=1 "
-        "104:kill=2 104:start=2 110:kill=0 125:end"),
+        "104:kill=2 104:start=2 110:kill=0 120:start=0 135:end"),
     "overload": Scenario(
         "Each node shares its core with a busy process, and is offered far more than it can take.",
         RAMP + "25:hog=0,1,2 25:rate=14000 45:rate=32000 60:rate=4000 70:end",

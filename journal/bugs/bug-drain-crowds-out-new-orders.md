@@ -31,3 +31,4 @@ The second build also had [refusals under overload](../refusing-under-overload.m
 About 7,850 orders were then not accepted during the drain before the fix, and about 1,000 after it.
 
 **Cost.** A backlog drains more slowly on nodes that are over 72% busy, at worst by 100 orders a second on each. Waiting for a turn spends no retry budget.
+A backlog that would outlast its outage has since been given [more of the node](../draining-beside-a-sale.md#a-backlog-that-would-outlast-its-outage-k48).
