@@ -32,3 +32,16 @@ and it led nothing for five minutes beside two peers that could barely carry thr
 
 The first version let a node that had taken one shard back hand it on again, which `SickNodeTest` counts as flapping. It also relieved a slow node, which then looked fit, inherited two shards at the price that a fast node pays for them, and fell 5 s behind.
 So a busy heir's own price now counts.
+
+## Splitting a hot shard
+
+One node leads a shard, so a shard that needs more than a core can only be split. Each leader counts the requests for each half of its shard's buckets, which costs a request one comparison, and sends the counts with its heartbeat.
+The directory's leader asks for a split (`HotShards`) once a shard has for 5 s had three times the requests of the others, on a node that is over 70% busy.
+
+| Option | Why, or why not |
+|---|---|
+| Go by the bytes that a shard logs, as the planner does | They have a memory of minutes, miss reads, and can't show whether a split would divide the load |
+| Split only the hot shard | Shards split in the order of their numbers, and every format takes a child's range from its number. Not built |
+| **Split up to the hot shard, if each half has a quarter of its requests** | It needs no new stored format. On average it adds half as many shards again, for good |
+
+Customers are hashed, so a real hot shard is mostly one hot customer, such as a guest account. No split helps there, which is why the halves are counted. A child starts on its parent's node, and the rule for two hot shards then parts them.

@@ -54,7 +54,7 @@ public record ShardRange(int founded, int shard, int depth, int first, int end) 
         return part;
     }
 
-    private int middle() {
+    int middle() {
         return (first + end) / 2;
     }
 }

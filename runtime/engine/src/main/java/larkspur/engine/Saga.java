@@ -34,6 +34,7 @@ import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.GroupStatement;
 import larkspur.engine.v1.SagaMessage;
+import larkspur.platform.RequestCounts;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
@@ -216,6 +217,16 @@ public final class Saga {
                     return runtime.splitter.waitsFor();
                 })
                 .orElse("");
+    }
+
+    /** Empty unless this node leads the group, and that takes requests. */
+    public Optional<RequestCounts> requestCounts(GroupId group) {
+        return requestsByService.keySet().stream()
+                .map(service -> new StoreId(service, group.shard()))
+                .filter(id -> placement.groupOf(id).equals(group))
+                .flatMap(id -> Stream.ofNullable(storeOf(id)))
+                .map(ServiceStore::requestCounts)
+                .findFirst();
     }
 
     private Optional<GroupRuntime> led(GroupId group) {

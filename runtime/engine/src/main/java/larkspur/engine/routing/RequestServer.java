@@ -20,6 +20,7 @@ import larkspur.platform.FileAbsent;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.ReadRate;
+import larkspur.platform.ShardRange;
 import larkspur.spi.RequestHandler;
 import org.jspecify.annotations.Nullable;
 
@@ -96,9 +97,13 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         int bucket = service.bucketOf(request);
-        if (bucket != RequestHandler.NO_BUCKET && !store.fence().range().contains(bucket)) {
-            requester.trouble(Trouble.NOT_OWNER);
-            return;
+        if (bucket != RequestHandler.NO_BUCKET) {
+            ShardRange range = store.fence().range();
+            if (!range.contains(bucket)) {
+                requester.trouble(Trouble.NOT_OWNER);
+                return;
+            }
+            store.requestCounts().add(range, bucket);
         }
         Visit earlier = waitNanos > 0 ? waitingById.get(requester.id()) : null;
         if (earlier != null && earlier.store.isCurrent()) {
