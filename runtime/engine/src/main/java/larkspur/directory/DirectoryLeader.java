@@ -331,8 +331,12 @@ final class DirectoryLeader implements Store.Leader {
 
     private void splitHotShard() {
         hotShards.wanted(clusterMap.shardMap(), clusterMap.activeNodes()).ifPresent(shards -> {
-            if (shards > clusterMap.splitting().getWanted() && Splits.refusalOf(clusterMap, shards).isEmpty()) {
-                LOG.info("Splitting to {} shards, since shard {} stays hot", shards, clusterMap.shardMap().parentOf(shards - 1));
+            if (shards > clusterMap.splitting().getWanted()
+                    && Splits.refusalOf(clusterMap, shards).isEmpty()) {
+                LOG.info(
+                        "Splitting to {} shards, since shard {} stays hot",
+                        shards,
+                        clusterMap.shardMap().parentOf(shards - 1));
                 ledger.put(clusterMap.splitting().toBuilder().setWanted(shards).build());
             }
         });

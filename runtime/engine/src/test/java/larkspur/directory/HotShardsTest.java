@@ -70,7 +70,11 @@ class HotShardsTest {
                 counts[shard][0] += shard == HOT ? lowerEachSecond : 1000;
                 counts[shard][1] += shard == HOT ? upperEachSecond : 1000;
                 Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setBusyShare(busyShare);
-                heartbeat.addRequestsBuilder().setShard(shard).setLowerHalf(counts[shard][0]).setUpperHalf(counts[shard][1]);
+                heartbeat
+                        .addRequestsBuilder()
+                        .setShard(shard)
+                        .setLowerHalf(counts[shard][0])
+                        .setUpperHalf(counts[shard][1]);
                 hot.hear(shard % 3, heartbeat.build(), now);
             }
         }

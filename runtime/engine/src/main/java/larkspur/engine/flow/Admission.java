@@ -177,7 +177,8 @@ public final class Admission {
     /** It puts all of the load down to orders, so it nears the capacity from below, and only a loop that lags shows that the limit is too high. */
     private void followWhatFits(double seconds, boolean lags) {
         boolean keepsUp = !lags && load.isSaturated();
-        double fits = costingPerSecond() / Math.clamp(load.busyShare(), LEAST_BUSY, keepsUp ? MOST_BUSY_WITHOUT_LAG : 1);
+        double fits =
+                costingPerSecond() / Math.clamp(load.busyShare(), LEAST_BUSY, keepsUp ? MOST_BUSY_WITHOUT_LAG : 1);
         if (fits > limitPerSecond) {
             limitPerSecond += (fits - limitPerSecond) * seconds / (RISE_SECONDS + seconds);
         } else if (!keepsUp && load.busyShare() > FULL) {
