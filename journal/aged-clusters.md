@@ -33,12 +33,12 @@ It was neither the cores nor the design of sealing, but mostly the scale. I ran 
 | | Rows of node 0 on days 5 to 10 | The oldest last purge, as a share of `erase-within` | Merges' CPU on all three nodes | A wiped node's two shards |
 |---|---|---|---|---|
 | Files of 8 KB | 16 to 21 MB, and rising | 2.8 | Up to 71% of a core | 63 s |
-| Files of at least 128 KiB, and purges that end with a seal | 11 to 14 MB, and level | 0.73 | Up to 15% in the first five days | Not noted |
+| Files of at least 128 KiB, and purges that end with a seal | 11 to 14 MB, and level | 0.73 at the days' ends. One node logged a late purge once between them | Up to 15% in the first five days | 6 s |
 
 - **The cores had time to spare,** and the merge thread was the limit. In 14 dumps of it, 11 were in a sync or an open of a file. The soak scales a cut down to 48 KB, and so a sealed file to 8 KB, but a file costs four syncs at any size. A file now has at least 128 KiB, which a real cut never comes near. So the soak has fewer files in a run than a real shard.
 - **A purge could starve.** It counted only a merge that took every file, and seals go first. So while cuts queued, no purge ended, although each seal prunes just as well. A seal that takes all the files that the purge had found now ends it. On a real node that needs seals slower than an hour's orders, as on a very slow disk.
 
-I changed both at once, and don't know what each gains alone. The first of these runs already met the soak's conditions, restore included, since those did not look at purges. It now fails if one is late.
+I changed both at once, and don't know what each gains alone. The first of these runs already met the soak's conditions, restore included, since those did not look at purges. It now fails if one is late at the end of a day.
 
 ## Where to go on
 

@@ -47,7 +47,7 @@ The refunds were the surprise. A changed order is sealed again with the day of i
 1. **Late rows get a run of their own** at each gathering. Only those small runs are rewritten as their rows leave.
 2. **A sweep ends where a run ends,** and begins when that run is due. If a run is longer than the sweeps' period, it is taken in parts as before, so no order stays longer than it did.
 3. **Keys [expire where they are](keeping-keys.md#keys-now-expire-where-they-are),** and are not moved.
-4. **Deletes of sealed rows wait for the next cut.** They used to make the replica merge all its own files about fifty times in a sweep.
+4. **Deletes of sealed rows wait for the next cut.** They used to make the replica merge all its own files many times in a sweep, about fifty by arithmetic.
 5. **A quiet shard compresses its checkpoints.** In a sale it still does not, so a sale costs no more CPU.
 6. **Emptied files go together,** with one new list of runs and not one for each.
 

@@ -57,8 +57,7 @@ def place(customer: str) -> str:
     secret = "".join(random.sample("QZXJVKWqzxjvkw#%&", 12))
     address = {"name": "A", "line1": secret, "city": "B", "postal_code": "1", "country": "US"}
     order = {"lines": [{"sku": "TEAPOT-1", "quantity": 1, "unit_price": 5}], "currency": "USD", "payment_token": "tok", "ship_to": address}
-    key = str(uuid.uuid4())
-    wait_for(lambda: cluster.ask(f"/v1/customers/{customer}/orders", order, {"Idempotency-Key": key}))
+    cluster.ask(f"/v1/customers/{customer}/orders", order, {"Idempotency-Key": str(uuid.uuid4())})
     return secret
 
 
@@ -81,8 +80,7 @@ def flip(path: Path) -> None:
     print(f"damaged {path.relative_to(cluster.folder)}", flush=True)
 
 
-def strike() -> None:
-    secrets = {customer: place(customer) for customer in ("erased-1", "erased-2")}
+def strike(secrets: dict[str, str]) -> None:
     kill_when("in a seal", lambda: files(0, "orders-*/rows/*.partial"), (0,))
     kill_when("in a seal", lambda: files(1, "orders-*/rows/0*.partial"), ALL)
     kill_when("between a list of runs and its manifest", lambda: len(files(2, "orders-0/rows/*.runs")) > 1, (2,))
@@ -111,9 +109,10 @@ for folder in places:
 times = ["--archive-after=4m", "--key-window=1m", "--erase-within=1m"]
 try:
     old_orders.make(cluster, 0, 2000, True, [f"--archive={places[0]}", f"--backup={places[1]}", "--shards=1", *times])
+    secrets = {customer: place(customer) for customer in ("erased-1", "erased-2")}
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, 60, 300, "after-sales")
-        strike()
+        strike(secrets)
         print(f"{load.result()['accepted']:,} orders", flush=True)
     old_orders.check(cluster)
     wait_for(lambda: all(is_sound(path) for node in ALL for path in files(node, "orders-*/rows/sealed-*")), 700)

@@ -152,7 +152,7 @@ final class Verdict {
 
     /** @param displaced how many orders have lost their key to another, and so are not in the evidence */
     private void checkKeys(List<Exchange> audit, long displaced) {
-        Leaders.Keys keys = world.fleet.leaders().keys();
+        Leaders.Keys keys = world.readRows(world.fleet.leaders()::keys);
         Set<String> listed = new HashSet<>();
         audit.forEach(page -> page.getOrdersList().forEach(order -> listed.add(order.getId())));
         if (!keys.withoutAnOrder().isEmpty()
@@ -188,9 +188,8 @@ final class Verdict {
                     .setName(address.getName())
                     .setLine1(address.getLine1())
                     .build();
-            Set<Character> tables = world.fleet
-                    .leaders()
-                    .rowsWith(start.toByteString().toString(ISO_8859_1))
+            Set<Character> tables = world.readRows(() ->
+                            world.fleet.leaders().rowsWith(start.toByteString().toString(ISO_8859_1)))
                     .keySet();
             if (!tables.isEmpty()) {
                 failures.add(

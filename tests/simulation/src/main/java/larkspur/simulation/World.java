@@ -4,8 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import larkspur.platform.Feature;
+import larkspur.platform.FileAbsent;
 import larkspur.testkit.Simulation;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,24 @@ final class World {
             }
         }
         throw new AssertionError("A healthy cluster did not answer " + what);
+    }
+
+    /** Runs a checker's reads of the leaders' rows, again after each damaged file that they are the first to meet. */
+    <T> T readRows(Supplier<T> reads) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return reads.get();
+            } catch (FileAbsent absent) {
+                if (tries == 20 || !fleet.awaitsCopyOfAFile()) {
+                    throw absent;
+                }
+                // The replica may also take a snapshot, and hand its lead on for that.
+                simulation.runUntil(
+                        () -> !fleet.awaitsCopyOfAFile()
+                                && fleet.leaders().leftIn(new TreeMap<>()).isEmpty(),
+                        Duration.ofSeconds(10));
+            }
+        }
     }
 
     /** Until every shard has either all its fences, or has closed and been recovered. */
