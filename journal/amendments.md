@@ -43,6 +43,8 @@ Dropped lines stay in calls with a quantity of 0. Leaving them out would shift t
 - The Stripe adapter took any smaller capture that was wholly refunded for a capture by hand that had been taken back. An amended order's own capture looks the same. It is now marked in the intent's metadata.
 - The first P35 held that a pass which only ever got a 409 had changed nothing. Five of 60 seeds showed otherwise: a pass takes effect, its order is cancelled, and the waiting request then hears `wait_closed`.
 - A pass could overtake the check for sold-out items, whose end then started payment with the amended total and the original lines. Seed 394000000021 found it.
+- At first the scope `pass:fraud` also let an analyst send the goods elsewhere. Staff now need `amend` too.
+- A generated Java client sent `[]` for lists that were never set, and an empty `adjustments` removes the tax. The description marks both lists `x-nullable`, and an empty `quantities` is refused.
 
 ## On real processes
 

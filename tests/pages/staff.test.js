@@ -226,6 +226,7 @@ test("an analyst finds an order that waits for her, and can pass only her own wa
   await page.getByRole("link", { name: placed.id }).click();
   await sees(page, "The wait grace ran out of time");
   assert.equal(await button(page, "Pass seller…").count(), 0);
+  assert.equal(await button(page, "Amend at fraud…").count(), 0);
   await button(page, "Pass fraud…").click();
   await page.getByLabel("A note").fill("Address checked");
   await button(page, "Pass wait").click();
@@ -254,7 +255,7 @@ test("support drops a line and corrects the address in a grace period", async ()
     // biome-ignore lint/suspicious/noThenProperty: the API names this field
     waits: [{ name: "grace", before: "shipping", timeout: "1h", then: "pass" }],
   });
-  const page = await consoleOf("sam", "read pass:grace", `orders/gil/${placed.id}`);
+  const page = await consoleOf("sam", "read pass:grace amend", `orders/gil/${placed.id}`);
   await button(page, "Amend at grace…").click();
   await button(page, "Amend and pass").click();
   await sees(page, "Nothing is changed yet.");

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import larkspur.client.Address;
+import larkspur.client.Adjustment;
+import larkspur.client.Amendment;
 import larkspur.client.Change;
 import larkspur.client.Line;
 import larkspur.client.NewOrder;
@@ -59,6 +61,42 @@ class WaitsIT {
             } finally {
                 service.destroyForcibly().waitFor();
             }
+        }
+    }
+
+    @Test
+    void theJavaClientChangesOnlyWhatItsAmendmentNames(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = TestCluster.up(dir, "--nodes=1", "--shards=1", "--warm-up=0s");
+                OrderClient shop = OrderClient.connect(List.of(cluster.url(0)), storefrontKey(cluster))) {
+            cluster.warehouse().setStock("CUP", 1);
+            Address office = Address.of("A. Shopper", "2 Low Street", "Leeds", "54321", "US");
+            NewOrder basket = new NewOrder(
+                            List.of(new Line("CUP", 3, 1000)),
+                            "USD",
+                            "tok_123",
+                            Address.of("A. Shopper", "1 High Street", "Springfield", "12345", "US"))
+                    .withAdjustments(new Adjustment(Adjustment.Kind.TAX, 300, null))
+                    .withWaits(WaitTerms.of("grace", WaitTerms.Before.STOCK, Duration.ofDays(1), WaitTerms.Then.PASS))
+                    .withOnShortage(Duration.ofDays(1));
+            Order order = ((Placement.Accepted) shop.place("ada", "key", basket)).order();
+
+            assertThat(shop.pass("ada", order.id(), "grace", Amendment.ofAddress(office)))
+                    .isInstanceOf(Change.Accepted.class);
+            Order found = await().atMost(Run.PATIENCE)
+                    .until(
+                            () -> shop.refresh(order).orElseThrow(),
+                            seen -> !seen.shortLines().isEmpty());
+            assertThat(found.total()).isEqualTo(3300);
+            Amendment one = Amendment.ofQuantities(List.of(1));
+            assertThat(shop.pass("ada", order.id(), "shortage", one))
+                    .as("without a new tax")
+                    .isInstanceOf(Change.Refused.class);
+            assertThat(shop.pass("ada", order.id(), "shortage", one.withAdjustments()))
+                    .isInstanceOf(Change.Accepted.class);
+
+            assertThat(shop.awaitFinal(order, Run.PATIENCE, _ -> {}))
+                    .extracting(Order::status, Order::total, Order::originalTotal, Order::shipTo)
+                    .containsExactly(Order.Status.CONFIRMED, 1000L, 3300L, office);
         }
     }
 

@@ -95,8 +95,8 @@ final class Guard {
             throw forbidden("This needs the storefront's key, not a token of the staff.");
         }
         String needed = Scopes.neededFor(call, route);
-        if (!route.name().equals(CallerEndpoint.ROUTE) && !Scopes.grant(member.scopes(), needed)) {
-            throw forbidden("This needs the scope " + Problem.echo(needed) + ", which the token lacks.");
+        if (!route.name().equals(CallerEndpoint.ROUTE)) {
+            Scopes.require(member, needed);
         }
         // An authenticating proxy adds the token to whatever comes with its cookie, so another site could send a form.
         String site = call.headers().get("sec-fetch-site");

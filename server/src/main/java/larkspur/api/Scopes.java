@@ -7,6 +7,9 @@ final class Scopes {
     /** All that the operator's key may do. */
     static final String OPERATE = "operate";
 
+    /** Needed beside the scope of the pass, so that whoever reviews orders can't send their goods elsewhere. */
+    static final String AMEND = "amend";
+
     private static final String ORDER = "POST /v1/customers/{customer}/orders/{id}/";
 
     private Scopes() {}
@@ -22,7 +25,9 @@ final class Scopes {
         };
     }
 
-    static boolean grant(Set<String> scopes, String needed) {
-        return scopes.contains(needed) || scopes.contains(OPERATE);
+    static void require(StaffTokens.Member member, String needed) {
+        if (!member.scopes().contains(needed) && !member.scopes().contains(OPERATE)) {
+            throw new Problem(403, "forbidden", "This needs the scope " + Problem.echo(needed) + ", which the token lacks.").in("Authorization");
+        }
     }
 }

@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static larkspur.node.KeyedCluster.OPERATOR_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,6 +104,14 @@ class StaffTest {
         assertThat(cluster.write(1, "POST", ORDER + "waits/grace/pass", token, "")
                         .status())
                 .isEqualTo(403);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pass:fraud, true", "amend, true", "pass:fraud amend, false", "operate, false"})
+    void anAmendmentNeedsItsOwnScopeBesideThatOfThePass(String scopes, boolean refused) throws JOSEException {
+        String token = signed(rsa, claims().claim("scope", scopes));
+
+        assertThat(cluster.write(1, "POST", ORDER + "waits/fraud/pass", token, "{\"quantities\":[1]}").status() == 403).isEqualTo(refused);
     }
 
     @Test

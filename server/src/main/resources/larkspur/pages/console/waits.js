@@ -68,7 +68,7 @@ export function waits(order) {
     may(`pass:${wait.name}`);
   const buttons = (wait) => html`<div class="row">
     ${wait.name === "shortage" ? "" : html`<button @click=${() => proposePass(order, wait)}>Pass ${wait.name}…</button>`}
-    ${wait.before === "confirm" || !order.ship_to ? "" : html`<button @click=${() => proposeAmendment(order, wait.name, pathOf(order, wait.name))}>Amend at ${wait.name}…</button>`}
+    ${wait.before === "confirm" || !order.ship_to || !may("amend") ? "" : html`<button @click=${() => proposeAmendment(order, wait.name, pathOf(order, wait.name))}>Amend at ${wait.name}…</button>`}
   </div>`;
   const rows = table(order.waits, (wait) => wait.name, {
     Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
