@@ -1,7 +1,5 @@
 package larkspur.api;
 
-import java.util.Set;
-
 /** What a member of staff needs for each route. A route that is not named here needs {@link #OPERATE}, unless it only reads. */
 final class Scopes {
     /** All that the operator's key may do. */
@@ -27,7 +25,11 @@ final class Scopes {
 
     static void require(StaffTokens.Member member, String needed) {
         if (!member.scopes().contains(needed) && !member.scopes().contains(OPERATE)) {
-            throw new Problem(403, "forbidden", "This needs the scope " + Problem.echo(needed) + ", which the token lacks.").in("Authorization");
+            throw new Problem(
+                            403,
+                            "forbidden",
+                            "This needs the scope " + Problem.echo(needed) + ", which the token lacks.")
+                    .in("Authorization");
         }
     }
 }

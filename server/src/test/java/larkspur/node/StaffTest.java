@@ -1,7 +1,5 @@
 package larkspur.node;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static larkspur.node.KeyedCluster.OPERATOR_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +28,8 @@ import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Tokens of the company's identity provider, on a simulated cluster. */
@@ -111,7 +111,10 @@ class StaffTest {
     void anAmendmentNeedsItsOwnScopeBesideThatOfThePass(String scopes, boolean refused) throws JOSEException {
         String token = signed(rsa, claims().claim("scope", scopes));
 
-        assertThat(cluster.write(1, "POST", ORDER + "waits/fraud/pass", token, "{\"quantities\":[1]}").status() == 403).isEqualTo(refused);
+        assertThat(cluster.write(1, "POST", ORDER + "waits/fraud/pass", token, "{\"quantities\":[1]}")
+                                .status()
+                        == 403)
+                .isEqualTo(refused);
     }
 
     @Test
