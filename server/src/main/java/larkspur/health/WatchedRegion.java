@@ -1,5 +1,7 @@
 package larkspur.health;
 
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +23,7 @@ import larkspur.transport.HttpResponse;
  * Records how each request to one region of a provider ends. Every request passes through here and is counted by its path, so an
  * operation is watched from its first call, whoever makes it.
  */
-final class WatchedRegion implements HttpClient {
+final class WatchedRegion extends ForwardingClient {
     static final String PATHS = "/v1/";
 
     /** No service makes it as a call of its own, but any call in doubt needs it. */
@@ -73,14 +75,22 @@ final class WatchedRegion implements HttpClient {
         });
     }
 
-    @Override
-    public void allowBatches(boolean allow) {
-        client.allowBatches(allow);
-    }
+    
 
     @Override
-    public int concurrency() {
-        return client.concurrency();
+ protected HttpClient next() { return client; }
+
+@Override
+ public void send(Batch batch, Duration timeout, Batch.Listener listener) {
+        long sentNanos = loop.recentNanos();
+        List<String> paths = batch.paths();
+        for (int call = 0; call < paths.size(); call++) {
+            recordAt(paths.get(call)).sent(sentNanos);
+        }
+        client.send(batch, timeout, (call, result) -> {
+            noteCall(recordAt(paths.get(call)), result, paths.get(call), sentNanos);
+            listener.ended(call, result);
+        });
     }
 
     OperationRecord recordOf(String operation) {

@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,7 +37,7 @@ final class ProviderAccess {
             return client;
         }
         Headers credential = Headers.of("authorization", "Bearer " + key);
-        return new HttpClient() {
+        return new ForwardingClient() {
             @Override
             public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
                 Headers headers = request.headers().with(credential);
@@ -45,15 +47,13 @@ final class ProviderAccess {
                         callback);
             }
 
-            @Override
-            public void allowBatches(boolean allow) {
-                client.allowBatches(allow);
-            }
+            
 
             @Override
-            public int concurrency() {
-                return client.concurrency();
-            }
+ protected HttpClient next() { return client; }
+
+@Override
+ public void send(Batch batch, Duration timeout, Batch.Listener listener) {client.send(batch.with(credential), timeout, listener);}
         };
     }
 }

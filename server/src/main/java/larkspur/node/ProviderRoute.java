@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.transport.ForwardingClient;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ final class ProviderRoute {
         open = false;
     }
 
-    private final class RegionClient implements HttpClient {
+    private final class RegionClient extends ForwardingClient {
         private URI url;
         private Connection connection;
 
@@ -110,14 +111,12 @@ final class ProviderRoute {
             });
         }
 
-        @Override
-        public void allowBatches(boolean allow) {
-            connection.client().allowBatches(allow);
-        }
+        
 
         @Override
-        public int concurrency() {
-            return connection.client().concurrency();
-        }
+ protected HttpClient next() { return connection.client(); }
+
+@Override
+ public boolean takesBatches() { return open && super.takesBatches(); }
     }
 }

@@ -1,5 +1,6 @@
 package larkspur.providers;
 
+import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * its calls and health checks fail as in an outage, so orders wait. Look-ups and fences pass, since they make no effect. For the loop's
  * thread.
  */
-final class CheckedAdapter implements HttpClient {
+final class CheckedAdapter extends ForwardingClient {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedAdapter.class);
 
     private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
@@ -98,8 +99,13 @@ final class CheckedAdapter implements HttpClient {
     }
 
     @Override
-    public int concurrency() {
-        return client.concurrency();
+ protected HttpClient next() { return client; }
+
+    /** In any other case each call is judged by itself. */
+    @Override
+    public boolean takesBatches() {
+        int version = clusterVersion.getAsInt();
+        return version != 0 && isAbleAt(version) && client.takesBatches();
     }
 
     String name() {

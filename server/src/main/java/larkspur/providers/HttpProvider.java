@@ -1,5 +1,8 @@
 package larkspur.providers;
 
+import larkspur.platform.Ticker;
+import larkspur.platform.Loop;
+import larkspur.events.JsonBuffer;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -66,6 +69,9 @@ public final class HttpProvider implements Provider {
     private Origin lastOrigin = new Origin("", "");
     private Headers lastHeaders = JSON;
 
+ /** By region, or empty if every call goes by itself. */
+ private List<CallBatcher> batchers = List.of();
+
     public HttpProvider(String name, List<HttpClient> regions, Duration timeout) {
         this(
                 name,
@@ -91,7 +97,7 @@ public final class HttpProvider implements Provider {
             Duration timeout,
             IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
-        this.bodies = new CallBodies(clusterVersion);
+        this.bodies = new CallBodies(new JsonBuffer(), clusterVersion);
         this.regions = List.copyOf(regions);
         this.serving = serving;
         this.pinged = used.stream().map(regions::get).toList();
@@ -131,27 +137,45 @@ public final class HttpProvider implements Provider {
         singleRegions.values().forEach(single -> single.setTimeout(timeout));
     }
 
+    /** From now on the calls that follow one commit leave together, to each region that takes batches. */
+    void sendBatches(Loop loop, Ticker ticker) {
+        batchers = regions.stream()
+                .map(region -> new CallBatcher(this, region, loop, ticker, clusterVersion))
+                .toList();
+    }
+
     @Override
     public void send(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
+        Duration patience = patienceFor(call);
+        if (batchers.isEmpty() || !batchers.get(regionOf(order)).add(order, call, origin, patience, callback)) {
+            sendAlone(order, call, origin, patience, callback);
+        }
+    }
+
+    void sendAlone(Subject order, Call call, Origin origin, Duration patience, Consumer<Answer> callback) {
         byte[] id = new OrderRef(order.key()).idAscii();
-        Operation operation = Operation.of(call);
-        String path = Objects.requireNonNull(PATHS.get(operation));
-        Headers headers =
-                traced(order, headersOf(origin).with("idempotency-key", KeySpeller.spell(call.key(), id, operation)));
-        long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
-        if (holdExpiresAt != 0) {
-            // However slow the call is, the goods must not move once the hold has ended.
-            headers = headers.with("execute-before", times.ascii(Math.min(holdExpiresAt, LATEST_MILLIS)));
+        String path = pathOf(call);
+        Headers headers = traced(
+                order, headersOf(origin).with("idempotency-key", KeySpeller.spell(call.key(), id, Operation.of(call))));
+        long lastMillis = executeBefore(call);
+        if (lastMillis != 0) {
+            headers = headers.with("execute-before", times.ascii(lastMillis));
         }
         HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
-        regions.get(regionOf(order))
-                .send(
-                        request,
-                        patienceFor(call),
-                        result -> callback.accept(
-                                result instanceof HttpResponse response
-                                        ? answerToCall(path, order, call, response)
-                                        : unanswered(path, result)));
+        regions.get(regionOf(order)).send(request, patience, result -> callback.accept(answerTo(path, order, call, result)));
+    }
+
+    static String pathOf(Call call) {
+        return Objects.requireNonNull(PATHS.get(Operation.of(call)));
+    }
+
+    /** However slow the call is, the goods must not move once the hold has ended. Zero if it has no such end. */
+    static long executeBefore(Call call) {
+        return Math.min(CallRequest.in(call).holdExpiresAt(), LATEST_MILLIS);
+    }
+
+    Answer answerTo(String path, Subject order, Call call, HttpClient.Result result) {
+        return result instanceof HttpResponse response ? answerToCall(path, order, call, response) : unanswered(path, result);
     }
 
     @Override
@@ -200,13 +224,15 @@ public final class HttpProvider implements Provider {
     private Headers headersOf(Origin origin) {
         if (!origin.equals(lastOrigin)) {
             lastOrigin = origin;
-            lastHeaders = callers.computeIfAbsent(origin.caller(), caller -> JSON.with("caller", caller))
-                    .with("position", origin.position());
-            if (!origin.answered().isEmpty()) {
-                lastHeaders = lastHeaders.with("answered", origin.answered());
-            }
+            lastHeaders = JSON.with(sharedHeadersOf(origin));
         }
         return lastHeaders;
+    }
+
+    Headers sharedHeadersOf(Origin origin) {
+        Headers headers = callers.computeIfAbsent(origin.caller(), caller -> Headers.of("caller", caller))
+                .with("position", origin.position());
+        return origin.answered().isEmpty() ? headers : headers.with("answered", origin.answered());
     }
 
     private void lookUp(

@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +17,7 @@ import larkspur.transport.HttpResponse;
  * Finds a rate limiter that answers 503 in front of one region, by the {@link Spacing} of what it passes. It then reports those
  * refusals as 429s, which lower the gate's rate. Either status leaves the call in doubt. For the loop's thread.
  */
-public final class LimiterWatch implements HttpClient {
+public final class LimiterWatch extends ForwardingClient {
     private static final long SECOND = 1_000_000_000;
     private static final long JUDGE_EVERY_NANOS = SECOND / 20;
     private static final long EVIDENCE_LASTS_NANOS = 10 * SECOND;
@@ -93,10 +95,7 @@ public final class LimiterWatch implements HttpClient {
                 return;
             }
             if (result instanceof HttpResponse response && response.status() == 200) {
-                if (!runs.isEmpty()) {
-                    runs.remove(path);
-                }
-                served(sentAt);
+                served(path, sentAt);
             } else {
                 spacing.change(number, Fate.UNCLEAR);
             }
@@ -105,11 +104,24 @@ public final class LimiterWatch implements HttpClient {
     }
 
     @Override
-    public int concurrency() {
-        return client.concurrency();
+ protected HttpClient next() { return client; }
+
+    /** A limiter judges whole requests, so it says nothing in a line. A refusal of the batch ends batching, and single calls then show it. */
+    @Override
+    public void send(Batch batch, Duration timeout, Batch.Listener listener) {
+        long sentAt = clock.getAsLong();
+        List<String> paths = batch.paths();
+ var _ = spacing.add(Fate.LOOKED_UP, sentAt);
+        client.send(batch, timeout, (call, result) -> {
+            if (result instanceof HttpResponse response && response.status() == 200) {
+                served(paths.get(call), sentAt);
+            }
+            listener.ended(call, result);
+        });
     }
 
-    private void served(long sentAt) {
+    private void served(String path, long sentAt) {
+ if (!runs.isEmpty()) { runs.remove(path); }
         if (Math.abs(sentAt - lastServedSentAt) < AT_ONCE_NANOS) {
             takesTwoAtOnceUntil = sentAt + AT_ONCE_LASTS_NANOS;
         }

@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import larkspur.platform.Ticker;
+import larkspur.platform.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,6 +56,12 @@ public final class RegionGates {
     /** A shard that has been split off keeps the regions of its root, at all of which the family has its fences. */
     public LedgerSource of(int shard) {
         return byShard.get(ShardMap.unsplit(byShard.size()).rootOf(shard));
+    }
+
+    /** See {@link HttpProvider#sendBatches}. */
+    public RegionGates withBatches(Loop loop, Ticker ticker) {
+        providers.forEach(provider -> provider.sendBatches(loop, ticker));
+        return this;
     }
 
     /** For the calls that are made from now on. */

@@ -1,5 +1,6 @@
 package larkspur.tracing;
 
+import larkspur.transport.ForwardingClient;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -13,9 +14,19 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Gives each attempt of a sampled order's calls a span, and makes that the parent of whatever the adapter records. */
-public record TracedCalls(Tracing tracing, String provider, HttpClient next) implements HttpClient {
+/** Gives each attempt of a sampled order's calls a span, and makes that the parent of whatever the adapter records. Such calls are in no batch. */
+public final class TracedCalls extends ForwardingClient {
     private static final String TRACEPARENT = "traceparent";
+
+    private final Tracing tracing;
+    private final String provider;
+    private final HttpClient next;
+
+    public TracedCalls(Tracing tracing, String provider, HttpClient next) {
+        this.tracing = tracing;
+        this.provider = provider;
+        this.next = next;
+    }
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
@@ -44,15 +55,10 @@ public record TracedCalls(Tracing tracing, String provider, HttpClient next) imp
                 });
     }
 
-    @Override
-    public void allowBatches(boolean allow) {
-        next.allowBatches(allow);
-    }
+    
 
     @Override
-    public int concurrency() {
-        return next.concurrency();
-    }
+ protected HttpClient next() { return next; }
 
     /** A note travels as an undo, but undoes nothing, so it must not be named like one. */
     private @Nullable RunningSpan begin(HttpRequest request, String parent) {

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,17 +16,20 @@ final class BatchAnswers implements Consumer<Result> {
     private static final int MOST_DIGITS = 3;
 
     private final NettyLoop loop;
-    private final @Nullable Consumer<Result>[] callbacks;
+    private final Batch.Listener listener;
+ private final int calls;
+ private final BitSet ended;
     private final Runnable onTrouble;
 
     /** Where the line that is being read has got to. */
     private int at;
 
     /** @param onTrouble runs when the server refuses a call or the batch, or leaves one unanswered */
-    @SuppressWarnings("unchecked") // The array holds only what the list did.
-    BatchAnswers(NettyLoop loop, List<Consumer<Result>> callbacks, Runnable onTrouble) {
+    BatchAnswers(NettyLoop loop, int calls, Batch.Listener listener, Runnable onTrouble) {
         this.loop = loop;
-        this.callbacks = (Consumer<Result>[]) callbacks.toArray(new Consumer<?>[0]);
+        this.calls = calls;
+        this.ended = new BitSet(calls);
+        this.listener = listener;
         this.onTrouble = onTrouble;
     }
 
@@ -50,16 +54,13 @@ final class BatchAnswers implements Consumer<Result> {
         at = start;
         int index = readNumber(bytes, end);
         int status = readNumber(bytes, end);
-        Consumer<Result> callback = index >= 0 && index < callbacks.length ? callbacks[index] : null;
-        if (callback == null || status < 200) {
+        if (index < 0 || index >= calls || ended.get(index) || status < 200) {
             return false;
         }
-        callbacks[index] = null;
-        if (status == 429 || status >= 500) {
+ if (status == 429 || status >= 500) {
             onTrouble.run();
         }
-        HttpResponse answer = new HttpResponse(status, headers, Arrays.copyOfRange(bytes, Math.min(at, end), end));
-        loop.guard(() -> callback.accept(answer));
+        end(index, new HttpResponse(status, headers, Arrays.copyOfRange(bytes, Math.min(at, end), end)));
         return true;
     }
 
@@ -77,14 +78,15 @@ final class BatchAnswers implements Consumer<Result> {
 
     @Override
     public void accept(Result ending) {
-        for (int index = 0; index < callbacks.length; index++) {
-            Consumer<Result> callback = callbacks[index];
-            if (callback != null) {
-                callbacks[index] = null;
-                onTrouble.run();
-                loop.guard(() -> callback.accept(ofOneCall(ending)));
-            }
+        for (int index = ended.nextClearBit(0); index < calls; index = ended.nextClearBit(index)) {
+            onTrouble.run();
+            end(index, ofOneCall(ending));
         }
+    }
+
+    private void end(int index, Result result) {
+        ended.set(index);
+        loop.guard(() -> listener.ended(index, result));
     }
 
     /** A batch that is turned down says nothing of any one call in it, so a 400 must not park their orders. */

@@ -11,10 +11,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The body of a batch: a line for each call, with its operation, its own headers as {@code name=value}, and its JSON. */
+/** Reads the body of a batch: a line for each call, with its operation, its own headers as {@code name=value}, and its JSON. */
 final class BatchLines {
     static final String PATH = "/v1/batch";
-    static final int MOST_CALLS = 256;
+    
 
     private static final String PATHS_OF_CALLS = "/v1/";
     private static final String KEY = "idempotency-key";
@@ -22,40 +22,9 @@ final class BatchLines {
     private static final Headers JSON = Headers.of(CONTENT_TYPE, "application/json");
     static final Headers TEXT = Headers.of(CONTENT_TYPE, "text/plain; charset=utf-8");
 
-    /** With one more call a batch still fits one write, and is far under the largest single call. */
-    private static final int FULL_BYTES = 48 << 10;
-
-    private static final int LARGEST_BODY_BYTES = 8 << 10;
     private static final Pattern OPERATION = Pattern.compile("[a-z]+");
 
     private BatchLines() {}
-
-    /** Whether the request is a call that can be spelled as a line. Its body must be JSON without a line break, as a node writes it. */
-    static boolean takes(HttpRequest request) {
-        byte[] body = request.body();
-        if (body.length == 0
-                || body.length > LARGEST_BODY_BYTES
-                || !request.headers().has(KEY)
-                || !request.path().startsWith(PATHS_OF_CALLS)) {
-            return false;
-        }
-        AsciiString[] fields = request.headers().encoded();
-        for (int name = 0; name < fields.length; name += 2) {
-            if (Headers.varyingIndex(fields[name]) >= 0 && hasBlank(fields[name + 1])) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean hasBlank(AsciiString value) {
-        byte[] bytes = value.array();
-        boolean blank = false;
-        for (int at = value.arrayOffset(), end = at + value.length(); at < end; at++) {
-            blank |= bytes[at] <= ' ';
-        }
-        return blank;
-    }
 
     /**
      * Returns each call as it would have come by itself.
@@ -72,8 +41,8 @@ final class BatchLines {
         byte[] bytes = batch.body();
         List<HttpRequest> calls = new ArrayList<>();
         for (int start = 0; start < bytes.length; ) {
-            if (calls.size() == MOST_CALLS) {
-                throw new IllegalArgumentException("a batch has at most " + MOST_CALLS + " lines");
+            if (calls.size() == Batch.MOST_CALLS) {
+                throw new IllegalArgumentException("a batch has at most " + Batch.MOST_CALLS + " lines");
             }
             int end = find(bytes, '\n', start, bytes.length);
             calls.add(readCall(bytes, start, end, shared, calls.size()));
@@ -117,43 +86,5 @@ final class BatchLines {
             at++;
         }
         return at;
-    }
-
-    /** Gathers the lines of one batch after another. */
-    static final class Writer {
-        private final ByteBuf bytes = Unpooled.buffer();
-
-        boolean hasRoom() {
-            return bytes.readableBytes() < FULL_BYTES;
-        }
-
-        /** The request must be one that {@link BatchLines#takes}. */
-        void add(HttpRequest call) {
-            String path = call.path();
-            for (int at = PATHS_OF_CALLS.length(); at < path.length(); at++) {
-                bytes.writeByte(path.charAt(at));
-            }
-            AsciiString[] fields = call.headers().encoded();
-            for (int name = 0; name < fields.length; name += 2) {
-                if (Headers.varyingIndex(fields[name]) >= 0) {
-                    write(' ', fields[name]);
-                    write('=', fields[name + 1]);
-                }
-            }
-            bytes.writeByte(' ').writeBytes(call.body()).writeByte('\n');
-        }
-
-        private void write(char before, AsciiString text) {
-            bytes.writeByte(before).writeBytes(text.array(), text.arrayOffset(), text.length());
-        }
-
-        HttpRequest toRequest(Headers shared) {
-            return new HttpRequest(
-                    "POST", PATH, "", shared.without(CONTENT_TYPE).with(TEXT), ByteBufUtil.getBytes(bytes));
-        }
-
-        void clear() {
-            bytes.clear();
-        }
     }
 }

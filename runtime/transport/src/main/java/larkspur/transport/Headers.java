@@ -117,21 +117,6 @@ public final class Headers {
         return new Headers(Arrays.copyOf(copy, length));
     }
 
-    /** Whether {@link #withoutVarying} would give those. */
-    boolean differsOnlyInVarying(Headers shared) {
-        int at = 0;
-        for (int name = 0; name < namesAndValues.length; name += 2) {
-            if (at < shared.namesAndValues.length
-                    && namesAndValues[name].equals(shared.namesAndValues[at])
-                    && namesAndValues[name + 1].equals(shared.namesAndValues[at + 1])) {
-                at += 2;
-            } else if (varyingIndex(namesAndValues[name]) < 0) {
-                return false;
-            }
-        }
-        return at == shared.namesAndValues.length;
-    }
-
     /** About how much of the heap the fields take. */
     public int weightBytes() {
         int weight = 0;

@@ -16,8 +16,17 @@ public interface HttpClient {
         return Integer.MAX_VALUE;
     }
 
-    /** Says whether the server has declared that it takes {@linkplain BatchingClient batches}. A client that wraps another passes this on. */
+    /** Says whether the server has declared that it takes {@linkplain Batch batches}. */
     default void allowBatches(boolean allow) {}
+
+    default boolean takesBatches() {
+        return false;
+    }
+
+    /** Only while it {@link #takesBatches}. */
+    default void send(Batch batch, Duration timeout, Batch.Listener listener) {
+        throw new IllegalStateException("this client takes no batches");
+    }
 
     /** How a request ended. */
     sealed interface Result permits HttpResponse, NotSent, InDoubt {}

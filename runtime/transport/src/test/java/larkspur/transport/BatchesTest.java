@@ -1,5 +1,8 @@
 package larkspur.transport;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BatchesTest {
-    private static final int CALLS = BatchingClient.FEWEST_CALLS;
-    private static final Headers SHARED = Headers.of("content-type", "application/json", "position", "p1");
+    private static final int CALLS = 4;
+    private static final Headers SHARED = Headers.of("position", "p1");
 
     @AutoClose
     private final Rig rig = new Rig();
@@ -44,7 +47,7 @@ class BatchesTest {
             exchange.respond(HttpResponse.of(202, "text/plain", text.getBytes(UTF_8)));
         }));
 
-        List<CompletableFuture<Result>> results = send(client, Rig.PATIENCE, calls(BatchLines.MOST_CALLS + CALLS));
+        List<CompletableFuture<Result>> results = send(client, Rig.PATIENCE, Batch.MOST_CALLS);
 
         for (int n = 0; n < results.size(); n++) {
             HttpResponse answer = (HttpResponse) results.get(n).join();
@@ -52,7 +55,7 @@ class BatchesTest {
             assertThat(answer.headers().get("date")).isNotNull();
             assertThat(answer.text()).isEqualTo("/v1/book application/json p1 k=%d {\"n\": \"é %d\"}".formatted(n, n));
         }
-        assertThat(paths).containsExactly(BatchLines.PATH, BatchLines.PATH);
+        assertThat(paths).containsExactly(BatchLines.PATH);
     }
 
     @Test
@@ -67,7 +70,7 @@ class BatchesTest {
             }
         }));
 
-        List<CompletableFuture<Result>> results = send(client, Duration.ofSeconds(5), calls(CALLS));
+        List<CompletableFuture<Result>> results = send(client, Duration.ofSeconds(5), CALLS);
 
         assertThat(results.subList(1, CALLS)).allMatch(result -> result.join() instanceof HttpResponse);
         assertThat(results.getFirst().join()).isEqualTo(new InDoubt("timed out"));
@@ -75,20 +78,13 @@ class BatchesTest {
     }
 
     @Test
-    void onlyEnoughSmallCallsOfOnePositionShareABatchAndOnlyIfThatIsAllowed() {
+    void batchesAreTakenOnlyWhileTheyAreAllowed() {
         HttpClient client = client(new Batches(Rig::echo));
-        List<HttpRequest> mixed = new ArrayList<>(calls(CALLS - 1));
-        mixed.add(HttpRequest.post("/v1/book", SHARED.with("idempotency-key", "a key"), "{}".getBytes(UTF_8)));
-        mixed.add(HttpRequest.post("/v1/book", SHARED.with("idempotency-key", "large"), new byte[9000]));
-        mixed.add(HttpRequest.post("/v1/lookup", SHARED, "{}".getBytes(UTF_8)));
-        mixed.add(HttpRequest.post(
-                "/v1/book", Headers.of("position", "p2", "idempotency-key", "k"), "{}".getBytes(UTF_8)));
+        assertThat(rig.loop.call(client::takesBatches)).isTrue();
 
-        send(client, Rig.PATIENCE, mixed).forEach(CompletableFuture::join);
         allowBatches(client, false);
-        send(client, Rig.PATIENCE, calls(CALLS)).forEach(CompletableFuture::join);
 
-        assertThat(paths).hasSize(mixed.size() + CALLS).doesNotContain(BatchLines.PATH);
+        assertThat(rig.loop.call(client::takesBatches)).isFalse();
     }
 
     @ParameterizedTest
@@ -97,11 +93,9 @@ class BatchesTest {
         HttpClient client = client(
                 exchange -> exchange.respond(HttpResponse.of(status, "text/plain", "0 200 {}\n".getBytes(UTF_8))));
 
-        assertThat(send(client, Rig.PATIENCE, calls(CALLS)))
+        assertThat(send(client, Rig.PATIENCE, CALLS))
                 .allMatch(result -> result.join().equals(new InDoubt("its batch was answered " + status)));
-        send(client, Rig.PATIENCE, calls(CALLS)).forEach(CompletableFuture::join);
-
-        assertThat(paths).containsOnlyOnce(BatchLines.PATH).hasSize(1 + CALLS);
+        assertThat(rig.loop.call(client::takesBatches)).isFalse();
     }
 
     @ParameterizedTest
@@ -123,7 +117,7 @@ class BatchesTest {
             pieces.write(("0 {\"a\": 1}\n" + rest).getBytes(UTF_8), true);
         });
 
-        List<CompletableFuture<Result>> results = new ArrayList<>(send(client, Rig.PATIENCE, calls(CALLS)));
+        List<CompletableFuture<Result>> results = new ArrayList<>(send(client, Rig.PATIENCE, CALLS));
 
         assertThat(((HttpResponse) results.remove(1).join()).text()).isEqualTo("{\"a\": 1}");
         assertThat(results).allMatch(result -> result.join() instanceof InDoubt);
@@ -185,23 +179,16 @@ class BatchesTest {
         });
     }
 
-    private static List<HttpRequest> calls(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(n -> HttpRequest.post(
-                        "/v1/book",
-                        SHARED.with("idempotency-key", "k=" + n),
-                        ("{\"n\": \"é " + n + "\"}").getBytes(UTF_8)))
-                .toList();
-    }
-
-    /** All in one task, as after a commit. */
-    private List<CompletableFuture<Result>> send(HttpClient client, Duration timeout, List<HttpRequest> requests) {
-        return rig.loop.call(() -> requests.stream()
-                .map(request -> {
-                    CompletableFuture<Result> result = new CompletableFuture<>();
-                    client.send(request, timeout, result::complete);
-                    return result;
-                })
-                .toList());
+    private List<CompletableFuture<Result>> send(HttpClient client, Duration timeout, int calls) {
+        String lines = IntStream.range(0, calls)
+                .mapToObj(n -> "book idempotency-key=k=%d {\"n\": \"é %d\"}\n".formatted(n, n))
+                .collect(Collectors.joining());
+        List<CompletableFuture<Result>> results =
+                Stream.generate(CompletableFuture<Result>::new).limit(calls).toList();
+        rig.loop.execute(() -> client.send(
+                new Batch(SHARED, Collections.nCopies(calls, "/v1/book"), lines.getBytes(UTF_8), rig.loop.nanoTime()),
+                timeout,
+                (call, result) -> assertThat(results.get(call).complete(result)).isTrue()));
+        return results;
     }
 }
