@@ -83,12 +83,10 @@ final class WatchedRegion extends ForwardingClient {
 @Override
  public void send(Batch batch, Duration timeout, Batch.Listener listener) {
         long sentNanos = loop.recentNanos();
-        List<String> paths = batch.paths();
-        for (int call = 0; call < paths.size(); call++) {
-            recordAt(paths.get(call)).sent(sentNanos);
-        }
+        String[] paths = batch.paths();
+        for (String path : paths) { recordAt(path).sent(sentNanos); }
         client.send(batch, timeout, (call, result) -> {
-            noteCall(recordAt(paths.get(call)), result, paths.get(call), sentNanos);
+            noteCall(recordAt(paths[call]), result, paths[call], sentNanos);
             listener.ended(call, result);
         });
     }

@@ -56,7 +56,10 @@ final class CallBatcher {
     private final JsonBuffer lines = new JsonBuffer();
     private final CallBodies bodies;
     private final Times times = new Times();
-    private final List<Gathered> gathered = new ArrayList<>();
+    
+/** A new list for each batch, since a store into an old object costs the collector's barrier. */
+ private List<Gathered> gathered = new ArrayList<>();
+
     private Origin origin = new Origin("", "");
     private Duration timeout = Duration.ZERO;
     private long sinceNanos;
@@ -113,6 +116,7 @@ final class CallBatcher {
 
     /** The time-out runs from the first call's coming, so that no call leaves later than it would have by itself. */
     private void sendGathered() {
+ if (gathered.isEmpty()) { return; }
         if (gathered.size() >= FEWEST_CALLS && region.takesBatches()) {
             Sent sent = new Sent();
             region.send(new Batch(provider.sharedHeadersOf(origin), sent.paths, lines.toByteArray(), sinceNanos), timeout, sent);
@@ -121,34 +125,56 @@ final class CallBatcher {
             Duration left = waitedNanos < USUAL_WAIT.toNanos() ? timeout : timeout.minusNanos(waitedNanos);
             gathered.forEach(each -> provider.sendAlone(each.order, each.call, origin, left, each.callback));
         }
-        gathered.clear();
-        lines.clear();
+        gathered = new ArrayList<>(2 * gathered.size());
+ lines.clear();
     }
 
-    /** A batch stays open for as long as its slowest call, so it lets go of each order that has had its answer. */
+    /**
+ * A batch stays open for as long as its slowest call, so it lets go of each order that has had its answer. It checks no type, since that
+ * would fetch from memory an order and a call which a verdict doesn't need.
+ */
     private final class Sent implements Batch.Listener {
-        private final List<String> paths = new ArrayList<>(gathered.size());
+        private final String[] paths = new String[gathered.size()];
         private final @Nullable Subject[] orders = new Subject[gathered.size()];
         private final @Nullable Call[] calls = new Call[gathered.size()];
-        private final List<@Nullable Consumer<Answer>> callbacks = new ArrayList<>(gathered.size());
+        
+        @SuppressWarnings("unchecked") // It is given only such callbacks.
+        private final @Nullable Consumer<Answer>[] callbacks = (Consumer<Answer>[]) new Consumer<?>[gathered.size()];
 
         Sent() {
             for (int index = 0; index < orders.length; index++) {
                 Gathered each = gathered.get(index);
-                paths.add(HttpProvider.pathOf(each.call));
+                paths[index] = HttpProvider.pathOf(each.call);
                 orders[index] = each.order;
                 calls[index] = each.call;
-                callbacks.add(each.callback);
+                callbacks[index] = each.callback;
             }
         }
 
         @Override
         public void ended(int index, HttpClient.Result result) {
-            Answer answer = provider.answerTo(
-                    paths.get(index), Objects.requireNonNull(orders[index]), Objects.requireNonNull(calls[index]), result);
-            orders[index] = null;
+            Answer answer = provider.answerTo(paths[index], orderAt(index), callAt(index), result);
+ Consumer<Answer> callback = Objects.requireNonNull(callbacks[index]);
+orders[index] = null;
             calls[index] = null;
-            Objects.requireNonNull(callbacks.set(index, null)).accept(answer);
+            callbacks[index] = null;
+            callback.accept(answer);
+        }
+
+        private Subject orderAt(int index) {
+            Subject order = orders[index];
+            if (order == null) { throw endedTwice(); }
+            return order;
+        }
+
+        private Call callAt(int index) {
+            Call call = calls[index];
+            if (call == null) { throw endedTwice(); }
+            return call;
+        }
+
+        private static IllegalStateException endedTwice() {
+            return new IllegalStateException("a call has ended twice");
         }
     }
 }

@@ -110,11 +110,11 @@ public final class LimiterWatch extends ForwardingClient {
     @Override
     public void send(Batch batch, Duration timeout, Batch.Listener listener) {
         long sentAt = clock.getAsLong();
-        List<String> paths = batch.paths();
+        String[] paths = batch.paths();
  var _ = spacing.add(Fate.LOOKED_UP, sentAt);
         client.send(batch, timeout, (call, result) -> {
             if (result instanceof HttpResponse response && response.status() == 200) {
-                served(paths.get(call), sentAt);
+                served(paths[call], sentAt);
             }
             listener.ended(call, result);
         });

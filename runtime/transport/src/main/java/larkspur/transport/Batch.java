@@ -1,9 +1,9 @@
 package larkspur.transport;
 
-import java.util.List;
+
 
 /**
- * The calls that follow one commit, as one request. docs/providers.md describes it under Batches. Nobody changes the lines once they are
+ * The calls that follow one commit, as one request. docs/providers.md describes it under Batches. Nobody changes the arrays once they are
  * handed over.
  *
  * @param headers those that apply to every call
@@ -11,7 +11,7 @@ import java.util.List;
  * @param sinceNanos the reading of the loop's clock from which the time-out runs
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Batch(Headers headers, List<String> paths, byte[] lines, long sinceNanos) {
+public record Batch(Headers headers, String[] paths, byte[] lines, long sinceNanos) {
     public static final int MOST_CALLS = 256;
 
     /** Hears how each call ends, exactly once, and with all that {@link HttpClient} promises of a single one. */

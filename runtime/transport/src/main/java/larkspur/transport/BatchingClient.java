@@ -40,7 +40,7 @@ public final class BatchingClient extends ForwardingClient {
                 new HttpRequest("POST", BatchLines.PATH, "", batch.headers().with(BatchLines.TEXT), batch.lines()),
                 timeout,
                 batch.sinceNanos(),
-                new BatchAnswers(loop, batch.paths().size(), listener, pause));
+                new BatchAnswers(loop, batch.paths().length, listener, pause));
     }
 
     private void pause() {

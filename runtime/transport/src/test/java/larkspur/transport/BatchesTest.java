@@ -186,7 +186,7 @@ class BatchesTest {
         List<CompletableFuture<Result>> results =
                 Stream.generate(CompletableFuture<Result>::new).limit(calls).toList();
         rig.loop.execute(() -> client.send(
-                new Batch(SHARED, Collections.nCopies(calls, "/v1/book"), lines.getBytes(UTF_8), rig.loop.nanoTime()),
+                new Batch(SHARED, Collections.nCopies(calls, "/v1/book").toArray(String[]::new), lines.getBytes(UTF_8), rig.loop.nanoTime()),
                 timeout,
                 (call, result) -> assertThat(results.get(call).complete(result)).isTrue()));
         return results;

@@ -27,7 +27,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** A request whose commit took this long is not sent: this node was probably frozen, and another has taken over. */
     private static final long TOO_OLD_MILLIS = 5000;
 
-    /** Hears how attempts end. */
+    static final int PREFETCH_ROUNDS = 4;
+
+ /** Hears how attempts end. */
     interface Listener {
         /** Called once for each attempt, also after the term has ended. */
         void ended(CallAttempt attempt, Outcome outcome);
@@ -159,9 +161,17 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
     }
 
-    /** Brings the objects that a verdict will need into the CPU's cache. The result only keeps the compiler from dropping the reads. */
-    long prefetch() {
-        return task.number + task.call.request().prefetch() + task.subject.bodyBytes();
+    /**
+     * Brings the objects that a verdict will need into the CPU's cache. Each round reaches one object further, so that no read waits for
+     * another. The result only keeps the compiler from dropping the reads.
+     */
+    long prefetch(int round) {
+        return switch (round) {
+            case 0 -> task.number + permit.prefetch();
+            case 1 -> task.call.deadline() + task.subject.bodyBytes() + (origin == null ? 0 : origin.position().length());
+            case 2 -> task.call.request().prefetch() + task.subject.prefetch();
+            default -> task.subject.prefetchBytes();
+        };
     }
 
     void take(Answer answer) {

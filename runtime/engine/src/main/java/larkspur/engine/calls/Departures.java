@@ -41,8 +41,7 @@ final class Departures {
             int to = Math.min(attempts.size(), from + AT_A_TIME);
             int sum = 0;
             for (int index = from; index < to; index++) {
-                Slot subject = attempts.get(index).task.subject;
-                sum += middleOf(subject.key()) + middleOf(subject.body());
+                sum += attempts.get(index).task.subject.prefetchBytes();
             }
             fetched = sum;
             for (int index = from; index < to; index++) {
@@ -51,7 +50,5 @@ final class Departures {
         }
     }
 
-    private static int middleOf(ByteString bytes) {
-        return bytes.isEmpty() ? 0 : bytes.byteAt(bytes.size() / 2);
-    }
+    
 }

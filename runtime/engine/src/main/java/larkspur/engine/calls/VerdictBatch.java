@@ -35,11 +35,10 @@ final class VerdictBatch {
         for (int from = 0; from < answered.size(); from += AT_A_TIME) {
             int to = Math.min(answered.size(), from + AT_A_TIME);
             long sum = 0;
-            for (int index = from; index < to; index++) {
-                sum += answered.get(index).attempt.prefetch();
-            }
-            for (int index = from; index < to; index++) {
-                sum += answered.get(index).attempt.task.subject.prefetch();
+            for (int round = 0; round < CallAttempt.PREFETCH_ROUNDS; round++) {
+                for (int index = from; index < to; index++) {
+                    sum += answered.get(index).attempt.prefetch(round);
+                }
             }
             fetched = sum;
             for (int index = from; index < to; index++) {

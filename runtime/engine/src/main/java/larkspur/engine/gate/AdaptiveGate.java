@@ -308,7 +308,9 @@ public final class AdaptiveGate implements Gate {
             }
 
             @Override
-            public void sent() {
+ public long prefetch() { return slot + sentAt; }
+
+ @Override public void sent() {
                 var _ = watch();
             }
 

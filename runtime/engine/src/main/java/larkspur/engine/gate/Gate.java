@@ -122,6 +122,11 @@ public interface Gate {
 
     /** Leave for one call, which is sent within a commit's time, after a look-up if an earlier one is in doubt. */
     interface Permit {
+        /** See {@link larkspur.spi.Prefetchable}. */
+        default long prefetch() {
+            return 0;
+        }
+
         /** The first request is leaving. Until now the wait was for this node's own commit, which says nothing of the provider. */
         void sent();
 

@@ -85,6 +85,16 @@ public final class Slot extends Subject {
         return sum;
     }
 
+    /** The same for the key and both ends of the body. */
+    public int prefetchBytes() {
+        return endsOf(key()) + endsOf(body());
+    }
+
+    private static int endsOf(ByteString bytes) {
+        int size = bytes.size();
+        return size == 0 ? 0 : bytes.byteAt(0) + bytes.byteAt(size / 2) + bytes.byteAt(size - 1);
+    }
+
     public boolean isListed() {
         return listed;
     }

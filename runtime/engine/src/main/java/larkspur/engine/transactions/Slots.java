@@ -28,7 +28,10 @@ public final class Slots {
     private final Runnable requestSeal;
     private final @Nullable Tenant[] tenants = new Tenant[TableByte.MOST_SERVICES];
     private final SlotIndex byKey = new SlotIndex();
-    private final List<Slot> changed = new ArrayList<>();
+    
+/** A new list for each entry, since a store into an old object costs the collector's barrier. */
+ private List<Slot> changed = new ArrayList<>();
+
     private final SlotLog log;
     private final OldSlotRows oldRows;
     private long unsealedBytes;
@@ -154,7 +157,7 @@ public final class Slots {
             }
         }
         log.seal();
-        changed.clear();
+        changed = new ArrayList<>(2 * changed.size());
         unsealedBytes = 0;
     }
 
