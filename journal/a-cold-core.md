@@ -16,3 +16,12 @@
 | That, and the JVM's own inlining limits | 0.88 to 0.89 | 42.4 s |
 
 A warm node with the cache had been 4% to 7% slower than one without. JDK 25 multiplies the thresholds by 100 or 250 for each method that its training has seen, so what the training left to the first compiler stayed there.
+
+## Changes to the code
+
+| Change | Its gain | How it was measured |
+|---|---|---|
+| A commit's calls are written straight into their batch, with no request or callback for each | 2.4% of the loop. An order leaves 32.5 KB of garbage where it left 35.6, and a call in flight has three objects fewer | Lone nodes side by side |
+| All that a tick's verdicts need is fetched side by side, and the time of day is read once a turn | 1.7% of the loop | The same |
+| Ticks follow the rule of release 0.5.0 again, and so reach 16 ms when the loop is 70% busy | 3 points of a core, for 2 ms more in the median and no worse a p99 | Two fleets of twelve machines at 20,000 orders a second, with the rules alternating every 8 s |
+| Patterns, streams and maps are gone from the code that runs once a tick | None that lone nodes show. They had been 3% to 4% of the loop in a profile of three nodes | The lone nodes' load has no peers, no UUIDs as keys and no sold-out items |

@@ -11,7 +11,7 @@ An order makes five calls, and writing them and reading their answers took about
 | One answer for the whole batch | Not built. Authorizations take 400 ms in the median and 2 s at the p99, so nearly every order would wait for a slow one |
 | JSON lines, with each call's headers and body as fields | Not built. The node would scan each answer twice, and the simulators take a call's fingerprint from its body's own bytes |
 | Batches in the engine, above the gate and the watches | Not built. Each rule about doubt, limiters and health would have needed a second form |
-| **Lines of text, below everything that judges a call** | **Chosen.** `BatchingClient` keeps all that `HttpClient` promises for each call, and `Batches` hands each line to the adapter's handler of single calls |
+| **Lines of text, below everything that judges a call** | **Chosen.** `BatchingClient` keeps all that `HttpClient` promises for each call of a batch, which `CallBatcher` [now writes](a-cold-core.md#changes-to-the-code), and `Batches` hands each line to the adapter's handler of single calls |
 
 Calls share a batch only if their caller, position and time-out are the same, so a batch is one service's calls after one commit. The time-out runs from the first call's coming. Fewer than four go singly, so a small shop sends no batch at all.
 

@@ -935,3 +935,9 @@ A second reader accepts these from their diffs, except that it did not compare `
 | `verify`, P6 | A wait of a called-off order may go from `passed` to `closed` between two recoveries | The first had shown a pass that came too late. It applies only to an order that a recovered shard already showed as called off. Seed 394000000053 |
 | The outside check, P13 | An order may be cancelled unasked if a restore has gone back before the pass that gave it a new address. A shortage's timeout counts as a wait's | The manual says both. No other amended order is excused, and D25 requires that an amendment outlasts a restore and that a shortage gets its time |
 | `verify`, P33 | An order counts in the timeline of its first call, if that is earlier than that of its first sighting | It still counts in exactly one. Seed 64009747402 took orders from before and after a restore for one timeline's, since none had been seen before a second restore |
+## Calls written straight into their batch, and the earlier rule for ticks
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `BatchesTest` | It hands the client a finished batch, since the client no longer gathers calls. After a batch is turned down, it asks whether batches are still taken, where it counted the next requests | The assertions on answers, doubt and time-outs are the same, and each call must now be answered only once. `CallBatcherTest` takes over which calls share a batch, and that a full batch is split |
+| `PaceTest` | It is that of release 0.5.0 again | So is the rule, which [was taken back](a-cold-core.md#changes-to-the-code) |

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The period of a node's ticks. Waiting pays only if work gathers meanwhile, so the period grows with the rate of requests, and an
  * idle node answers at once. It also grows with the loop's busy share: for work that no request brings, such as a backlog's, and so that a
- * core which is filling up spends less on packets and syncs. See journal/fewer-packets.md, journal/one-tick-a-request.md and journal/a-busy-core.md.
+ * core which is filling up spends less on packets and syncs. See journal/fewer-packets.md, journal/one-tick-a-request.md and journal/a-cold-core.md.
  */
 public final class Pace {
     /** An accept waits for one tick and an order for five, which must fit well within 50 and 250 ms. */
@@ -18,11 +18,6 @@ public final class Pace {
 
     /** The busy share that gives ticks of the usual length. At half of it they are a quarter as long. */
     private static final double USUAL_SHARE = 0.55;
-
-    /** Between these shares ticks grow to their longest. Sooner, they would pay with latency for CPU that the node does not need. */
-    private static final double NEARLY_FULL = 0.8;
-
-    private static final double FULL = 0.95;
 
     /** Many ticks, so that the period is steady, and yet short against a step in the load. */
     private static final Duration MEMORY = Duration.ofMillis(200);
@@ -50,9 +45,8 @@ public final class Pace {
         requestsBefore = requests;
         lastNanos = nowNanos;
         double traffic = Math.min(1, 1e9 * requestsANanosecond / USUAL_REQUESTS_A_SECOND);
-        double work = Math.min(1, busyShare / USUAL_SHARE);
-        double stretch = Math.clamp((busyShare - NEARLY_FULL) / (FULL - NEARLY_FULL), 0, 1);
-        return Duration.ofNanos((long)
-                (USUAL.toNanos() * Math.max(traffic, work * work) + (LONGEST.toNanos() - USUAL.toNanos()) * stretch));
+        double fullness = busyShare / USUAL_SHARE;
+        return Duration.ofNanos(
+                Math.min(LONGEST.toNanos(), (long) (USUAL.toNanos() * Math.max(traffic, fullness * fullness))));
     }
 }

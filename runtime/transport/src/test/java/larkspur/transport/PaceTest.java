@@ -23,8 +23,7 @@ class PaceTest {
     @Test
     void ticksGrowWithTheBusyShareUpToALimit() {
         assertThat(periodAfter(0, 0.55)).isEqualTo(Duration.ofMillis(10));
-        assertThat(periodAfter(2000, 0.8)).isEqualTo(Duration.ofMillis(10));
-        assertThat(periodAfter(2000, 0.89)).isBetween(Duration.ofMillis(13), Duration.ofMillis(14));
+        assertThat(periodAfter(2000, 0.65)).isBetween(Duration.ofMillis(13), Duration.ofMillis(14));
         assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(16));
     }
 
