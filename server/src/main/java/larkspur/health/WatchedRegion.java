@@ -1,7 +1,5 @@
 package larkspur.health;
 
-import larkspur.transport.Batch;
-import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +13,8 @@ import larkspur.api.v1.OperationHealth;
 import larkspur.api.v1.OperationHealth.Probe;
 import larkspur.events.Operation;
 import larkspur.platform.Loop;
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -75,16 +75,18 @@ final class WatchedRegion extends ForwardingClient {
         });
     }
 
-    
+    @Override
+    protected HttpClient next() {
+        return client;
+    }
 
     @Override
- protected HttpClient next() { return client; }
-
-@Override
- public void send(Batch batch, Duration timeout, Batch.Listener listener) {
+    public void send(Batch batch, Duration timeout, Batch.Listener listener) {
         long sentNanos = loop.recentNanos();
         String[] paths = batch.paths();
-        for (String path : paths) { recordAt(path).sent(sentNanos); }
+        for (String path : paths) {
+            recordAt(path).sent(sentNanos);
+        }
         client.send(batch, timeout, (call, result) -> {
             noteCall(recordAt(paths[call]), result, paths[call], sentNanos);
             listener.ended(call, result);

@@ -1,10 +1,10 @@
 package larkspur.node;
 
-import larkspur.transport.Batch;
-import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -47,13 +47,15 @@ final class ProviderAccess {
                         callback);
             }
 
-            
+            @Override
+            protected HttpClient next() {
+                return client;
+            }
 
             @Override
- protected HttpClient next() { return client; }
-
-@Override
- public void send(Batch batch, Duration timeout, Batch.Listener listener) {client.send(batch.with(credential), timeout, listener);}
+            public void send(Batch batch, Duration timeout, Batch.Listener listener) {
+                client.send(batch.with(credential), timeout, listener);
+            }
         };
     }
 }

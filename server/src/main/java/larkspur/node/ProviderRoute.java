@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.transport.ForwardingClient;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.node.ProviderConnector.Connection;
 import larkspur.platform.Loop;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import org.slf4j.Logger;
@@ -111,12 +111,14 @@ final class ProviderRoute {
             });
         }
 
-        
+        @Override
+        protected HttpClient next() {
+            return connection.client();
+        }
 
         @Override
- protected HttpClient next() { return connection.client(); }
-
-@Override
- public boolean takesBatches() { return open && super.takesBatches(); }
+        public boolean takesBatches() {
+            return open && super.takesBatches();
+        }
     }
 }

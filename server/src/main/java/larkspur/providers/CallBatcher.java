@@ -1,6 +1,5 @@
 package larkspur.providers;
 
-import larkspur.events.CallRequest;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static larkspur.events.JsonBuffer.fragment;
 
@@ -13,6 +12,7 @@ import java.util.function.IntSupplier;
 import larkspur.api.Times;
 import larkspur.engine.calls.Provider.Answer;
 import larkspur.engine.fence.Origin;
+import larkspur.events.CallRequest;
 import larkspur.events.JsonBuffer;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
@@ -56,9 +56,9 @@ final class CallBatcher {
     private final JsonBuffer lines = new JsonBuffer();
     private final CallBodies bodies;
     private final Times times = new Times();
-    
-/** A new list for each batch, since a store into an old object costs the collector's barrier. */
- private List<Gathered> gathered = new ArrayList<>();
+
+    /** A new list for each batch, since a store into an old object costs the collector's barrier. */
+    private List<Gathered> gathered = new ArrayList<>();
 
     private Origin origin = new Origin("", "");
     private Duration timeout = Duration.ZERO;
@@ -94,8 +94,11 @@ final class CallBatcher {
     private static boolean fitsALine(Subject order, Call call) {
         String trace = order.traceparent();
         return order.bodyBytes() + CallRequest.in(call).amended().size() <= LARGEST_BASKET_BYTES
-                && (call.key().isFirst() || call.key().text("", call.operation()).chars().allMatch(each -> each > ' '))
-                && (trace.isEmpty() || (!TraceContext.isSampled(trace) && TraceContext.stateIn(trace).isEmpty()));
+                && (call.key().isFirst()
+                        || call.key().text("", call.operation()).chars().allMatch(each -> each > ' '))
+                && (trace.isEmpty()
+                        || (!TraceContext.isSampled(trace)
+                                && TraceContext.stateIn(trace).isEmpty()));
     }
 
     private void write(Subject order, Call call) {
@@ -116,28 +119,33 @@ final class CallBatcher {
 
     /** The time-out runs from the first call's coming, so that no call leaves later than it would have by itself. */
     private void sendGathered() {
- if (gathered.isEmpty()) { return; }
+        if (gathered.isEmpty()) {
+            return;
+        }
         if (gathered.size() >= FEWEST_CALLS && region.takesBatches()) {
             Sent sent = new Sent();
-            region.send(new Batch(provider.sharedHeadersOf(origin), sent.paths, lines.toByteArray(), sinceNanos), timeout, sent);
+            region.send(
+                    new Batch(provider.sharedHeadersOf(origin), sent.paths, lines.toByteArray(), sinceNanos),
+                    timeout,
+                    sent);
         } else {
             long waitedNanos = loop.recentNanos() - sinceNanos;
             Duration left = waitedNanos < USUAL_WAIT.toNanos() ? timeout : timeout.minusNanos(waitedNanos);
             gathered.forEach(each -> provider.sendAlone(each.order, each.call, origin, left, each.callback));
         }
         gathered = new ArrayList<>(2 * gathered.size());
- lines.clear();
+        lines.clear();
     }
 
     /**
- * A batch stays open for as long as its slowest call, so it lets go of each order that has had its answer. It checks no type, since that
- * would fetch from memory an order and a call which a verdict doesn't need.
- */
+     * A batch stays open for as long as its slowest call, so it lets go of each order that has had its answer. It checks no type, since that
+     * would fetch from memory an order and a call which a verdict doesn't need.
+     */
     private final class Sent implements Batch.Listener {
         private final String[] paths = new String[gathered.size()];
         private final @Nullable Subject[] orders = new Subject[gathered.size()];
         private final @Nullable Call[] calls = new Call[gathered.size()];
-        
+
         @SuppressWarnings("unchecked") // It is given only such callbacks.
         private final @Nullable Consumer<Answer>[] callbacks = (Consumer<Answer>[]) new Consumer<?>[gathered.size()];
 
@@ -154,8 +162,8 @@ final class CallBatcher {
         @Override
         public void ended(int index, HttpClient.Result result) {
             Answer answer = provider.answerTo(paths[index], orderAt(index), callAt(index), result);
- Consumer<Answer> callback = Objects.requireNonNull(callbacks[index]);
-orders[index] = null;
+            Consumer<Answer> callback = Objects.requireNonNull(callbacks[index]);
+            orders[index] = null;
             calls[index] = null;
             callbacks[index] = null;
             callback.accept(answer);
@@ -163,13 +171,17 @@ orders[index] = null;
 
         private Subject orderAt(int index) {
             Subject order = orders[index];
-            if (order == null) { throw endedTwice(); }
+            if (order == null) {
+                throw endedTwice();
+            }
             return order;
         }
 
         private Call callAt(int index) {
             Call call = calls[index];
-            if (call == null) { throw endedTwice(); }
+            if (call == null) {
+                throw endedTwice();
+            }
             return call;
         }
 

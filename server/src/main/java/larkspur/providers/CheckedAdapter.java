@@ -1,6 +1,5 @@
 package larkspur.providers;
 
-import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import larkspur.events.Operation;
 import larkspur.platform.Loop;
 import larkspur.platform.Releases;
 import larkspur.transport.Batches;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +99,9 @@ final class CheckedAdapter extends ForwardingClient {
     }
 
     @Override
- protected HttpClient next() { return client; }
+    protected HttpClient next() {
+        return client;
+    }
 
     /** In any other case each call is judged by itself. */
     @Override

@@ -1,8 +1,5 @@
 package larkspur.providers;
 
-import larkspur.platform.Ticker;
-import larkspur.platform.Loop;
-import larkspur.events.JsonBuffer;
 import com.google.protobuf.ByteString;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -25,10 +22,13 @@ import larkspur.engine.calls.Provider;
 import larkspur.engine.fence.Origin;
 import larkspur.engine.fence.Region;
 import larkspur.events.CallRequest;
+import larkspur.events.JsonBuffer;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
 import larkspur.platform.Releases;
+import larkspur.platform.Ticker;
 import larkspur.spi.Call;
 import larkspur.spi.Subject;
 import larkspur.spi.TraceContext;
@@ -69,8 +69,8 @@ public final class HttpProvider implements Provider {
     private Origin lastOrigin = new Origin("", "");
     private Headers lastHeaders = JSON;
 
- /** By region, or empty if every call goes by itself. */
- private List<CallBatcher> batchers = List.of();
+    /** By region, or empty if every call goes by itself. */
+    private List<CallBatcher> batchers = List.of();
 
     public HttpProvider(String name, List<HttpClient> regions, Duration timeout) {
         this(
@@ -162,7 +162,8 @@ public final class HttpProvider implements Provider {
             headers = headers.with("execute-before", times.ascii(lastMillis));
         }
         HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
-        regions.get(regionOf(order)).send(request, patience, result -> callback.accept(answerTo(path, order, call, result)));
+        regions.get(regionOf(order))
+                .send(request, patience, result -> callback.accept(answerTo(path, order, call, result)));
     }
 
     static String pathOf(Call call) {
@@ -175,7 +176,9 @@ public final class HttpProvider implements Provider {
     }
 
     Answer answerTo(String path, Subject order, Call call, HttpClient.Result result) {
-        return result instanceof HttpResponse response ? answerToCall(path, order, call, response) : unanswered(path, result);
+        return result instanceof HttpResponse response
+                ? answerToCall(path, order, call, response)
+                : unanswered(path, result);
     }
 
     @Override

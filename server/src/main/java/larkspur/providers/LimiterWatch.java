@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import larkspur.transport.Batch;
-import larkspur.transport.ForwardingClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import larkspur.providers.Spacing.Fate;
+import larkspur.transport.Batch;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -104,14 +104,16 @@ public final class LimiterWatch extends ForwardingClient {
     }
 
     @Override
- protected HttpClient next() { return client; }
+    protected HttpClient next() {
+        return client;
+    }
 
     /** A limiter judges whole requests, so it says nothing in a line. A refusal of the batch ends batching, and single calls then show it. */
     @Override
     public void send(Batch batch, Duration timeout, Batch.Listener listener) {
         long sentAt = clock.getAsLong();
         String[] paths = batch.paths();
- var _ = spacing.add(Fate.LOOKED_UP, sentAt);
+        var _ = spacing.add(Fate.LOOKED_UP, sentAt);
         client.send(batch, timeout, (call, result) -> {
             if (result instanceof HttpResponse response && response.status() == 200) {
                 served(paths[call], sentAt);
@@ -121,7 +123,9 @@ public final class LimiterWatch extends ForwardingClient {
     }
 
     private void served(String path, long sentAt) {
- if (!runs.isEmpty()) { runs.remove(path); }
+        if (!runs.isEmpty()) {
+            runs.remove(path);
+        }
         if (Math.abs(sentAt - lastServedSentAt) < AT_ONCE_NANOS) {
             takesTwoAtOnceUntil = sentAt + AT_ONCE_LASTS_NANOS;
         }

@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import larkspur.platform.Ticker;
-import larkspur.platform.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,7 +13,9 @@ import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.gate.Gate;
 import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
 import larkspur.platform.ShardMap;
+import larkspur.platform.Ticker;
 import larkspur.transport.HttpClient;
 
 /**

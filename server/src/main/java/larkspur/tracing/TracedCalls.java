@@ -1,11 +1,11 @@
 package larkspur.tracing;
 
-import larkspur.transport.ForwardingClient;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.function.Consumer;
 import larkspur.spi.TraceContext;
+import larkspur.transport.ForwardingClient;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -55,10 +55,10 @@ public final class TracedCalls extends ForwardingClient {
                 });
     }
 
-    
-
     @Override
- protected HttpClient next() { return next; }
+    protected HttpClient next() {
+        return next;
+    }
 
     /** A note travels as an undo, but undoes nothing, so it must not be named like one. */
     private @Nullable RunningSpan begin(HttpRequest request, String parent) {

@@ -66,8 +66,8 @@ class CallBatcherTest {
             paths.add(exchange.request().path());
             adapter.handle(exchange);
         });
-        client = new BatchingClient(
-                new Http2Client(loop, URI.create("http://127.0.0.1:" + server.address().getPort())));
+        client = new BatchingClient(new Http2Client(
+                loop, URI.create("http://127.0.0.1:" + server.address().getPort())));
         client.allowBatches(true);
         provider = new HttpProvider("warehouse", List.of(client), Duration.ofSeconds(60));
         provider.sendBatches(loop, loop.ticker());
@@ -76,7 +76,8 @@ class CallBatcherTest {
     @Test
     void eachCallArrivesAsItWouldAloneAndGetsItsOwnAnswer() {
         List<Asked> calls = IntStream.range(0, Batch.MOST_CALLS + CALLS)
-                .mapToObj(n -> new Asked(order(n, 1, n % 2 == 0 ? "" : TRACE + "0"), booking(CallKey.after(n % 3)), ORIGIN))
+                .mapToObj(n ->
+                        new Asked(order(n, 1, n % 2 == 0 ? "" : TRACE + "0"), booking(CallKey.after(n % 3)), ORIGIN))
                 .toList();
 
         List<Provider.Answer> answers = send(calls);
@@ -89,7 +90,10 @@ class CallBatcherTest {
         List<String> batched = List.copyOf(seen);
         seen.clear();
         paths.clear();
-        loop.call(() -> { client.allowBatches(false); return client; });
+        loop.call(() -> {
+            client.allowBatches(false);
+            return client;
+        });
         assertThat(send(calls)).isEqualTo(answers);
         assertThat(paths).doesNotContain(BATCH);
         assertThat(seen).containsExactlyInAnyOrderElementsOf(batched);
@@ -114,11 +118,18 @@ class CallBatcherTest {
     private void book(Exchange exchange) {
         HttpRequest call = exchange.request();
         List<String> headers = Stream.of(
-                        "content-type", "caller", "position", "answered", "idempotency-key", "execute-before", "traceparent")
+                        "content-type",
+                        "caller",
+                        "position",
+                        "answered",
+                        "idempotency-key",
+                        "execute-before",
+                        "traceparent")
                 .map(name -> name + "=" + call.headers().get(name))
                 .toList();
         seen.add(call.path() + headers + new String(call.body(), UTF_8));
-        String verdict = "{\"result\":\"booked\",\"tracking_number\":\"%s\"}".formatted(call.headers().get("idempotency-key"));
+        String verdict = "{\"result\":\"booked\",\"tracking_number\":\"%s\"}"
+                .formatted(call.headers().get("idempotency-key"));
         exchange.respond(HttpResponse.of(200, "application/json", verdict.getBytes(UTF_8)));
     }
 
@@ -142,8 +153,11 @@ class CallBatcherTest {
     }
 
     private static Subject order(int number, int lines, String trace) {
-        Basket.Builder basket = Basket.newBuilder().setShipTo(Address.newBuilder().setName("Zoë\n" + number));
-        IntStream.range(0, lines).forEach(line -> basket.addLines(Line.newBuilder().setSku("TEA " + line).setQuantity(1)));
+        Basket.Builder basket =
+                Basket.newBuilder().setShipTo(Address.newBuilder().setName("Zoë\n" + number));
+        IntStream.range(0, lines)
+                .forEach(line ->
+                        basket.addLines(Line.newBuilder().setSku("TEA " + line).setQuantity(1)));
         Subject order = new Subject(OrderRef.of("c" + number, number).key());
         order.learn(basket.build().toByteString(), trace);
         return order;

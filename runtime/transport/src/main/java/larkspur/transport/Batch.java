@@ -1,7 +1,5 @@
 package larkspur.transport;
 
-
-
 /**
  * The calls that follow one commit, as one request. docs/providers.md describes it under Batches. Nobody changes the arrays once they are
  * handed over.

@@ -1,8 +1,7 @@
 package larkspur.transport;
 
-import java.util.BitSet;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.Result;
@@ -17,8 +16,8 @@ final class BatchAnswers implements Consumer<Result> {
 
     private final NettyLoop loop;
     private final Batch.Listener listener;
- private final int calls;
- private final BitSet ended;
+    private final int calls;
+    private final BitSet ended;
     private final Runnable onTrouble;
 
     /** Where the line that is being read has got to. */
@@ -57,7 +56,7 @@ final class BatchAnswers implements Consumer<Result> {
         if (index < 0 || index >= calls || ended.get(index) || status < 200) {
             return false;
         }
- if (status == 429 || status >= 500) {
+        if (status == 429 || status >= 500) {
             onTrouble.run();
         }
         end(index, new HttpResponse(status, headers, Arrays.copyOfRange(bytes, Math.min(at, end), end)));

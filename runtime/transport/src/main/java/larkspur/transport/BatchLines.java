@@ -2,10 +2,6 @@ package larkspur.transport;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +10,6 @@ import java.util.regex.Pattern;
 /** Reads the body of a batch: a line for each call, with its operation, its own headers as {@code name=value}, and its JSON. */
 final class BatchLines {
     static final String PATH = "/v1/batch";
-    
 
     private static final String PATHS_OF_CALLS = "/v1/";
     private static final String KEY = "idempotency-key";

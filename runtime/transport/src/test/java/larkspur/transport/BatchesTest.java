@@ -1,8 +1,5 @@
 package larkspur.transport;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +7,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.Result;
 import org.junit.jupiter.api.AutoClose;
@@ -186,7 +186,11 @@ class BatchesTest {
         List<CompletableFuture<Result>> results =
                 Stream.generate(CompletableFuture<Result>::new).limit(calls).toList();
         rig.loop.execute(() -> client.send(
-                new Batch(SHARED, Collections.nCopies(calls, "/v1/book").toArray(String[]::new), lines.getBytes(UTF_8), rig.loop.nanoTime()),
+                new Batch(
+                        SHARED,
+                        Collections.nCopies(calls, "/v1/book").toArray(String[]::new),
+                        lines.getBytes(UTF_8),
+                        rig.loop.nanoTime()),
                 timeout,
                 (call, result) -> assertThat(results.get(call).complete(result)).isTrue()));
         return results;

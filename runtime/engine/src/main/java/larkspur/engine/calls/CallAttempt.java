@@ -29,7 +29,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     static final int PREFETCH_ROUNDS = 4;
 
- /** Hears how attempts end. */
+    /** Hears how attempts end. */
     interface Listener {
         /** Called once for each attempt, also after the term has ended. */
         void ended(CallAttempt attempt, Outcome outcome);
@@ -168,7 +168,10 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     long prefetch(int round) {
         return switch (round) {
             case 0 -> task.number + permit.prefetch();
-            case 1 -> task.call.deadline() + task.subject.bodyBytes() + (origin == null ? 0 : origin.position().length());
+            case 1 ->
+                task.call.deadline()
+                        + task.subject.bodyBytes()
+                        + (origin == null ? 0 : origin.position().length());
             case 2 -> task.call.request().prefetch() + task.subject.prefetch();
             default -> task.subject.prefetchBytes();
         };

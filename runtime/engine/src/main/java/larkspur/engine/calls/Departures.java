@@ -1,10 +1,8 @@
 package larkspur.engine.calls;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.engine.transactions.ServiceStore;
-import larkspur.engine.transactions.Slot;
 
 /**
  * Runs one service's attempts together, once the entry that has their tasks has committed. The code that writes a request then finds
@@ -49,6 +47,4 @@ final class Departures {
             }
         }
     }
-
-    
 }

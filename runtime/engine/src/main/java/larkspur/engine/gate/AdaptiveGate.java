@@ -308,9 +308,12 @@ public final class AdaptiveGate implements Gate {
             }
 
             @Override
- public long prefetch() { return slot + sentAt; }
+            public long prefetch() {
+                return slot + sentAt;
+            }
 
- @Override public void sent() {
+            @Override
+            public void sent() {
                 var _ = watch();
             }
 

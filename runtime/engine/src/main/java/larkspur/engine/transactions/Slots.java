@@ -28,9 +28,9 @@ public final class Slots {
     private final Runnable requestSeal;
     private final @Nullable Tenant[] tenants = new Tenant[TableByte.MOST_SERVICES];
     private final SlotIndex byKey = new SlotIndex();
-    
-/** A new list for each entry, since a store into an old object costs the collector's barrier. */
- private List<Slot> changed = new ArrayList<>();
+
+    /** A new list for each entry, since a store into an old object costs the collector's barrier. */
+    private List<Slot> changed = new ArrayList<>();
 
     private final SlotLog log;
     private final OldSlotRows oldRows;
