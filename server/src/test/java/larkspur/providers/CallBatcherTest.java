@@ -3,6 +3,7 @@ package larkspur.providers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -62,10 +63,11 @@ class CallBatcherTest {
     @BeforeEach
     void connect() {
         Batches adapter = new Batches(this::book);
-        HttpServer server = HttpServer.start(loop, new InetSocketAddress("127.0.0.1", 0), 1 << 20, exchange -> {
-            paths.add(exchange.request().path());
-            adapter.handle(exchange);
-        });
+        HttpServer server = HttpServer.start(
+                loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1 << 20, exchange -> {
+                    paths.add(exchange.request().path());
+                    adapter.handle(exchange);
+                });
         client = new BatchingClient(new Http2Client(
                 loop, URI.create("http://127.0.0.1:" + server.address().getPort())));
         client.allowBatches(true);
