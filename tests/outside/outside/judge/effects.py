@@ -144,6 +144,15 @@ def all_or_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
             verdicts.expect("P14", at_rest, "hold, charge or dispatch unsettled", order.audited, *order.entries)
 
 
+def _is_amended_unseen(evidence: Evidence, order: Order) -> bool:
+    """With no audit, only the booking may tell that a pass which got no answer has taken effect."""
+    if order.audited or not order.intent.amendment:
+        return False
+    asked = any(call.order == order.id and call.status // 100 != 4 for call in evidence.calls["amend"])
+    lines = _contents(order.intent.amended())["book"]["lines"]
+    return asked and any(entry.contents.get("lines") == lines for entry, _ in order.effects["book"])
+
+
 def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if not order.intent:
@@ -151,7 +160,7 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
         if order.is_free():
             unpaid = not any(entry.operation in PAYMENT_CALLS for entry in order.entries)
             verdicts.expect("P19", unpaid, "a free order called payment", *order.entries)
-        last = _contents(order.last_intent())
+        last = _contents(order.intent.amended() if _is_amended_unseen(evidence, order) else order.last_intent())
         for operation, wanted in (_contents(order.intent) | {"book": last["book"], "capture": last["capture"]}).items():
             for entry, _ in order.effects[operation]:
                 same = all(entry.contents.get(name) == value for name, value in wanted.items())
