@@ -86,6 +86,7 @@ def reads(cluster: Cluster, rate: int, seconds: int) -> Figures:
     return {
         "an_order": round(by_orders["reads", "reads"] / orders, 3),
         "a_page": round(by_lists["reads", "reads"] / 1000, 1),
+        "a_page_on_the_loop": round(by_lists["loop", "reads"] / 1000, 1),
         "loop_kib_from_disk": (by_orders + by_lists)["loop", "from_disk"] >> 10,
     }
 
@@ -190,7 +191,7 @@ def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:
     first, rows = stored(), size_of(cluster.stores(0))
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, rate, seconds, "plain")
-        wait_for(lambda: stored() and load.done(), 3600)
+        wait_for(lambda: stored() and load.done(), 3600, 2)
     return {
         "orders": load.result()["accepted"],
         "first_base_mib": first // MIB,
