@@ -285,7 +285,7 @@ groups:
       - alert: LarkspurWarning
         expr: |
           max by (kind, subject) (larkspur_health_finding{level="warning",
-            kind!~"provider_throttles|refund_failed|replica_not_ready|slow_accepts|certificate_expiring|erasure_late|backup_(lacks_base|failing)"})
+            kind!~"provider_throttles|refund_failed|replica_not_ready|slow_accepts|certificate_expiring|erasure_late|old_orders_away|backup_(lacks_base|failing)"})
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -215,16 +215,21 @@ def restore(cluster: Cluster, rate: int, seconds: int, options: tuple[str, ...] 
     began = time.monotonic()
     figures: Figures = {}
 
+    def is_open() -> bool:
+        return all(shard["phase"] == "open" for shard in cluster.ask("/v1/recovery")["shards"])
+
     def note(name: str) -> None:
         figures[name] = round(time.monotonic() - began, 1)
 
     cluster.run("restore", f"--from={cluster.folder / 'backup'}", *options)
     note("restored_s")
     figures["copied_mib"] = size_of(cluster.stores(0)) // MIB
-    cluster.run("up")
+    cluster.run("up", f"--backup={cluster.folder / 'backup'}")
     with ThreadPoolExecutor() as threads:
         recovery = threads.submit(cluster.run, "recover", "--no-replay")
-        wait_for(lambda: all(shard["phase"] == "open" for shard in cluster.ask("/v1/recovery")["shards"]))
+        wait_for(lambda: recovery.done() or is_open())
+        if not is_open():
+            recovery.result()
         note("open_s")
         figures["undecided"] = sum(shard["undecided"] for shard in cluster.ask("/v1/recovery")["shards"])
         load = threads.submit(cluster.load, rate, 10, "plain")
