@@ -942,3 +942,5 @@ A second reader accepts these from their diffs, except that it did not compare `
 |---|---|---|
 | `BatchesTest` | It hands the client a finished batch, since the client no longer gathers calls. After a batch is turned down, it asks whether batches are still taken, where it counted the next requests | The assertions on answers, doubt and time-outs are the same, and each call must now be answered only once. `CallBatcherTest` takes over which calls share a batch, and that a full batch is split |
 | `PaceTest` | It is that of release 0.5.0 again | So is the rule, which [was taken back](a-cold-core.md#changes-to-the-code) |
+| `RehearsalTest` | It rehearses until 2,000 orders are confirmed, where it had asked for one in 12 s | It asks for more, and no longer depends on the machine's speed. With TLS, a busy machine confirmed none in that time |
+| `LoadMonitorTest.aBacklogMayGrowWhileTheLoopHasTimeToSpareThoughItsDelaysAreLong` | It names the three priorities that it had meant by "all" | A fourth, for timeouts, gives way at 55%, and this loop is 60% busy |

@@ -7,11 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Isolated // A warm-up ends by the clock, however little CPU it got.
 class RehearsalTest {
     @TempDir
     Path dataDir;
@@ -23,8 +21,8 @@ class RehearsalTest {
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 
         try (FileDisk disk = new FileDisk(dataDir)) {
-            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), Rehearsal.Kind.FULL, secure, () -> true))
-                    .isPositive();
+            assertThat(Rehearsal.run(disk, dataDir, Duration.ofHours(1), Rehearsal.Kind.BRIEF, secure, () -> true))
+                    .isGreaterThanOrEqualTo(Rehearsal.Kind.BRIEF.orders);
         }
 
         assertThat(dataDir.toFile().list()).containsExactlyInAnyOrder("layout", "storage.lock");
