@@ -44,3 +44,15 @@ The comparison missed two differences, which older tests then caught, and both w
 
 The review expected 600 fewer lines. The change removes 651 lines of code and adds 654, without imports and comments. Most of recovery's length is not a copy of the live rules: it decides which letters and pending changes survive,
 and what each step does with keys in doubt. The gain is that each rule stands once.
+
+## Notes, requests and the timer
+
+The review also asked for one protocol for notes, one timer and one class for each kind of request. That change removed 382 lines and added 285. Seeds 0 to 149 and 120 seeds from 192 billion had the same fingerprint before and after, which covers every answer and the number of packets.
+
+| Part | What became one | What did not, and why |
+|---|---|---|
+| Notes | `Notes` asks for and receives those of cancellations, dismissals, passes and renewals, and receives those of erasures. The event holds its stored message, in place of ten copied fields | Refunds and shipments keep their own events, and each kind its own list. Release 0.5.0 must read them during an upgrade, and on paper the translation was as long as the code that it replaced. They can join once cluster version 5 is dropped |
+| The timer | The stock checks use it, as do waits, claims, early cancellations and replays that wait for a void | The inbox's retries have no subject in their keys, are bounded in bytes, and must fail on a row that can't be read |
+| Requests | Every request finds its order in one place. Refunds and shipments share `KeyedChange`, and the two hints share `Hint` | |
+
+The review expected 400 fewer lines from the notes alone.

@@ -41,6 +41,19 @@ That broke a rule: a cancellation must not overtake a start, and it used to foll
 The hold is renewed at its deadline, by the replay's own machinery. Payment makes one hold in each replay, so a renewal counts as one. A count of its own would be clearer, but `verify` and the steps both hold each further hold against `replays`.
 Renewing only at the pass was the other option. It costs fewer authorizations, but the warehouse would pack for days on a card that is no longer good.
 
+### How narrow the second hold can be
+
+The guarantee "a second hold needs a replay" had gained an exception for a wait that outlasts the first hold. The code went beyond even that: any order that left a wait with under an hour on its hold was authorized again, and the timer renewed a hold whose wait would have ended first.
+
+| Option | Verdict |
+|---|---|
+| Extend the hold in place | It would remove the exception, but the providers' API has no such call, and an adapter would have to hide a second authorization behind it |
+| Renew only if the order asks for it | The exception stays, and by default a week's wait ends as `stuck` |
+| **Renew only a hold that would end before the order can be confirmed** | Chosen. The timer renews if a running wait's `until` lies beyond the hold's end, and only once the provider's clock shows the last hour. After a wait a hold is used until 3 s before its end |
+
+The hour of margin was for a capture that meets an outage. Goods now leave only after the capture, and a capture that finds its hold expired is replayed once by itself, so after a wait that margin bought little. It also cost orders, since a guest's card is declined when it is authorized again.
+The outside check now fails a second hold that nobody asked for, unless the order has a wait and the first hold stood until its last tenth.
+
 ## Many waiting orders
 
 A waiting order has left its slot. It is counted apart from the backlog, and for each bucket, so that a split divides the count without reading an order. Its timeout is one row in the timer, on the store's elapsed time.
@@ -48,7 +61,32 @@ Time of day would keep `until` exact through an outage of the cluster, but one c
 
 ### A million timeouts in one second
 
-A fixed bound of 1,000 timeouts a second for each shard filled a node that leads several, and broke the limits of a sale beside them. They now take only the node's spare time.
+`bench/spikes/waits` fills a cluster with orders that wait before shipping, splits every shard, and lets all waits time out in one second of a flash sale. With only three cores, these runs had one node on one core, with no replication, and four shards that became eight.
+The simulators and the load shared the other two, and the machine's disk was shared with other work. Each row is a single run. The sale had 1,500 orders a second, which alone keeps the loop busy for 28% of its time, with an accept p99 of 19 to 23 ms.
+
+| Pace | Waiting | Timeouts a second in the sale | Accept p99 in the median second | In the worst second | In the worst minute |
+|---|---|---|---|---|---|
+| Up to 1,000 a second for each shard | 300,000 | 4,027 | 59 ms | 171 ms | Not kept |
+| Until the loop is busy for 72% of its time, as for a backlog | 300,000 | 2,174 | 31 ms | 134 ms | 48 ms |
+| **Until 55%** | 996,000 | 1,467 | 26 ms | 375 ms | 272 ms |
+| The same | 600,000 | Not kept | 26 ms | 60 ms | 36 ms, with reads and lists at 42 ms |
+
+The third run broke the limits in two bursts of six seconds, in which even the median accept took 200 ms. Their cause was not found. The machine's disk was under pressure in those minutes, and the fourth run, which sampled each thread, had no such burst.
+That third run passed `verify` for 1,176,000 orders, and its last timeout came 326 s late.
+
+A fixed bound can't be right, since a node may lead one shard or twenty. So `SparePace` feels for the node's spare time, as the backlog's drain does. Two more things were wrong:
+
+- A shop whose orders all have a grace period needs as many timeouts as it has orders, and would have fallen behind for good on a node that is 55% busy. So each order that begins to wait pays for one timeout, whatever the load.
+- After a split the other half's rows used up a round's allowance, so each split halved the pace. They are now dropped 500 at a time beside it.
+
+| Waiting orders | Live heap | Files of rows | Idle CPU | Splitting 4 shards into 8 |
+|---|---|---|---|---|
+| 0 | 18 MiB | 0 | 8% | |
+| 300,000 | 103 to 116 MiB | 130 to 147 MiB | 4 to 5% | 2.6 to 3.8 s |
+| 600,000 | 104 MiB | 346 MiB | 9% | 3.8 s |
+| 996,000 | 133 MiB | 515 MiB | 4% | 3.8 s |
+
+None counted toward the backlog. The heap fell to 66 to 83 MiB at the split, which writes out the recent rows.
 
 ## What the seeds found
 
@@ -58,7 +96,14 @@ A fixed bound of 1,000 timeouts a second for each shard filled a node that leads
 | Timeouts never fired in a shard whose share of the limit was lent out | They take only half of the allowance, which was 0. An idle shard now takes one at a time |
 | The judge waited for timeouts a week ahead | A split leaves each half the other's rows until they are due. The judge now looks only at a shard's own |
 
+## What the outside check found
+
+Its scenario `waits` now has a split, an outage, an archive, erasures, renewals and a restore. In its first run, of 18,433 orders, one pass was answered 409 `wait_closed` although it had let its order be authorized: a cancellation had come between the pass's note and its answer.
+The request that made a pass now gets 202 in that case. The manual also promised that a restore parks every unfinished order, which was never meant for one that has only waited.
+
 ## What is left
 
-- The disk that a waiting order takes, and a burst of millions of timeouts, have not been measured. The default of `waiting-limit` rests on an estimate of a kilobyte.
-- The outside check has waits only in its scenario `waits`, with no restore and no renewal.
+- Ten million waiting orders, three replicas, and rows that have left the page cache have not been measured. A timeout reads its order on the loop.
+- With an archive, each sweep reads the waiting orders again. What that costs is not measured, and nor is a restore of millions.
+- The pace looks at the loop's time and not at the disk's, so it does not slow down when syncs do.
+- A renewal that is declined rejects the order. It could open the wait `payment` for another card.

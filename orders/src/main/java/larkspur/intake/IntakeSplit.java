@@ -1,8 +1,10 @@
 package larkspur.intake;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -73,13 +75,13 @@ final class IntakeSplit {
         Set<ByteString> open = new LinkedHashSet<>(openInChild);
         open.addAll(DeadLetters.divide(tx, half));
         Map<OrderRef, Backlogs.Tally> childs = new LinkedHashMap<>();
+        List<ByteString> unread = new ArrayList<>();
         open.stream()
                 .filter(half::goesToChild)
                 .forEach(key -> StoredOrder.tallyOfRow(tx, key)
-                        .ifPresentOrElse(
-                                tally -> childs.put(new OrderRef(key), tally),
-                                () -> UnreadAtSplit.keep(tx, half, key)));
+                        .ifPresentOrElse(tally -> childs.put(new OrderRef(key), tally), () -> unread.add(key)));
         backlogs.divide(tx, half, childs);
+        unread.forEach(key -> UnreadAtSplit.keep(tx, half, key));
 
         Stream.of(
                         Tables.ORDERS,

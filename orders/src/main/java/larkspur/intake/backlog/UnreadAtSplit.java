@@ -27,6 +27,7 @@ public final class UnreadAtSplit {
 
     private UnreadAtSplit() {}
 
+    /** Call it once the counts have been divided. */
     public static void keep(Transaction tx, Half half, ByteString order) {
         List<OrderRow> rows = new ArrayList<>();
         try {
@@ -35,12 +36,23 @@ public final class UnreadAtSplit {
             // Only finished orders are sealed.
             return;
         }
-        if (!rows.isEmpty() && Feature.LATE_SPLIT_COUNTS.isOnAt(tx.clusterVersion())) {
-            int first = (half.isChild() ? half.whole().upperHalf() : half.whole()).first();
-            ByteString bucket = Bytes.of(first).substring(Long.BYTES - Short.BYTES);
-            ByteString subject =
-                    bucket.concat(Bytes.ofByte(half.isChild() ? 1 : -1)).concat(order);
-            COPIES.set(tx, tx.elapsedMillis(), subject, rows.getFirst());
+        int change = half.isChild() ? 1 : -1;
+        for (OrderRow row : rows) {
+            if (Feature.LATE_SPLIT_COUNTS.isOnAt(tx.clusterVersion())) {
+                int first = (half.isChild() ? half.whole().upperHalf() : half.whole()).first();
+                ByteString bucket = Bytes.of(first).substring(Long.BYTES - Short.BYTES);
+                COPIES.set(
+                        tx,
+                        tx.elapsedMillis(),
+                        bucket.concat(Bytes.ofByte(change)).concat(order),
+                        row);
+            } else {
+                try {
+                    Backlogs.countLate(tx, new OrderRef(order), StoredOrder.tallyOf(order, row), change);
+                } catch (RuntimeException _) {
+                    // Release 0.5.0 would keep a copy for ever, so the order has only this second try.
+                }
+            }
         }
     }
 
