@@ -51,6 +51,23 @@ The refunds were the surprise. A changed order is sealed again with the day of i
 5. **A quiet shard compresses its checkpoints.** In a sale it still does not, so a sale costs no more CPU.
 6. **Emptied files go together,** with one new list of runs and not one for each.
 
+Each row below is one run, and gives the bytes written in a day for each order of a day. Days differ, since about one in seven has two gatherings. `experiments/key-moves` has the switches for the first row.
+
+| Engine and rules | No late changes | One order in fifty changes |
+|---|---|---|
+| Before: keys are moved, and sweeps go by the clock | 1,783 and 2,070 on days 10 and 11 | 3,280 and 3,204 on days 9 and 10 |
+| Changes 1 to 4, which I did not measure apart | | 1,184 on day 9 |
+| And 5 | | 995 on day 9, and a mean of 1,170 on days 10 to 14 |
+| And 6, with the keys' sweeps bounded in the benchmark as they are in intake | **A mean of 981** on days 10 to 15, from 933 to 1,107 | **A mean of 1,085** on days 10 to 14, from 1,046 to 1,192 |
+
+| Where a usual day's bytes go | Checkpoints | Merges | Sealing and gathering | Pruning | Lists of runs |
+|---|---|---|---|---|---|
+| No late changes | 289 | 265 | 331 | 22 | 33 |
+| One in fifty changes | 292 | 271 | 334 | 95 | 52 |
+
+So the goal of 1,000 is met narrowly for orders that never change, and missed by a twelfth with refunds. The lists are as long at any scale, so a full-sized shard should write an eighth of that column.
+The log and the archive's own files are not counted. Nor are erasures, each of which rewrites about two files of 10 MB for each day on the nodes, or orders that all get a shipment a day later, which are written twice.
+
 ## The sweep for erased data
 
 An index names no outdated copy, and no file that a crash has left or that somebody has put back. That is why the sweep read everything.
@@ -76,5 +93,8 @@ The erasure's reads of the archive could not be told from the scrubber's, so onl
 
 ## What is left
 
+- An order is still written four times in its first day, which is 820 of its bytes. Fewer levels would make lists read more files.
+- Erasing a customer reads and rewrites about one file of the archive for each day of its history. By arithmetic, at 8 MB a second a node keeps up with about 800 erasures a day with a year archived, and with a fifth of that with five years.
+- A list that needs the archive is completed by the node that took the request. Its cache of 512 blocks of indexes must therefore cover every shard, and in a large fleet most such lists fetch a block again. The shard's leader could look them up instead.
 - An export of archived minutes walks the archive's whole index.
 - The listings, the weekly check and the list of slices grow with the archive. The first two rest so as to keep to a small share of a core, and so take longer instead.

@@ -921,6 +921,7 @@ A second reader accepts these, and **tightened** the last: any order could be ca
 | `SealedReplicasTest` | Two tests waited for a replica with one damaged file to go out of service | Their successors require that it does not, and that the file is mended. The old path keeps a test with nine missing files, and gets one with a file that the peers have gathered |
 | `bench/aged/run soak` | It also fails if a purge is late. Its sealed files have at least 128 KiB, where they had 8 KB | Stricter in what it judges, and **lighter in its number of files**. Its rate, faults and times are the same. [The reason](aged-clusters.md#why-the-soak-run-fell-behind) has both runs |
 | `Verdict` | Its own reads of the leaders' rows wait for the repair of a damaged file that they meet, and begin again | They judge the same rows. Eleven of 400 seeds of 2,080 billion had ended there, and none in a node's code |
+| `SealingIT` | It cuts at 500 bytes, and not 2,000 | A quiet shard now compresses its checkpoints, so its 16 orders no longer reached a cut. Its steps and assertions are the same |
 | `World.insist` | After a failed try it waits up to 5 s, if a node is mending a sealed file just then | Its 20 tries took less time than one round trip of the repair. Only seeds of 2,048 billion damage such files, and a repair that takes longer fails them |
 
 A second reader accepts these from their diffs, except that it did not compare `GrowthTest`. `ClientKeysTest` keeps its bounds to the millisecond, and `SealedReplicasTest` and `SealedCopies` ask for more.

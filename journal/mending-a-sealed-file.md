@@ -37,6 +37,18 @@ No snapshot and no backup passes a damaged file on, since both check a sealed fi
 `SealedReplicasTest` flips, empties and deletes files on one, two and all three replicas, and cuts the power, fails a call and fills the disk at each step of a repair.
 Seeds of 2,080 billion damage one node's sealed files among all the other faults, and then require every replica to hold the same rows.
 
+I had not written the sealing, so I also tried it on three real nodes with `experiments/sealing-crashes/crashes.py`, once, beside 60 orders a second of `after-sales` with a backup and an archive.
+
+| Tried | Result |
+|---|---|
+| `kill -9` of one node and of all three while a sealed file was being written, and of one between a list of runs and its manifest | All started again |
+| The same for all three at an erasure's 202, and in the first file that was written after another | 18 s after the last start, no file of the nodes had either address |
+| The same for two nodes as a split's child appeared | The split ended |
+| A damaged file on each node just after the split, and one deleted | One was mended alone. Peers had already pruned another, so two replicas of each shard took snapshots, within 7 s |
+| A kill during a repair | **Not met** on real nodes, since the script missed that moment. Only the simulation has it |
+
+`verify` then passed on 17,986 orders, and every sealed file had the bytes of its name. A kill keeps the page cache, so power cuts and full disks in these steps are tested only in the simulation.
+
 ## What is left
 
 - Damage in a replica's own unsealed files still costs a snapshot. That is under 100 MB, but the sealed files are read through first.

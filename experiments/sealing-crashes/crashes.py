@@ -84,8 +84,8 @@ def strike(secrets: dict[str, str]) -> None:
     kill_when("in a seal", lambda: files(0, "orders-*/rows/*.partial"), (0,))
     kill_when("in a seal", lambda: files(1, "orders-*/rows/0*.partial"), ALL)
     kill_when("between a list of runs and its manifest", lambda: len(files(2, "orders-0/rows/*.runs")) > 1, (2,))
-    wait_for(lambda: len(holding(secrets["erased-1"], "stores/*/rows/sealed-*")) >= 3, 120)
-    wait_for(lambda: cluster.ask("/v1/customers/erased-1/erase", {}) is not None)
+    wait_for(lambda: len(holding(secrets["ada"], "stores/*/rows/sealed-*")) >= 3, 120)
+    wait_for(lambda: cluster.ask("/v1/customers/ada/erase", {}) is not None)
     kill_when("in the first rewrite after an erasure", lambda: files(0, "orders-*/rows/0*.partial"), ALL)
     with ThreadPoolExecutor() as command:
         command.submit(cluster.run, "shards", "split", "--to", 2)
@@ -96,7 +96,7 @@ def strike(secrets: dict[str, str]) -> None:
     gone.unlink()
     print(f"deleted {gone.relative_to(cluster.folder)}", flush=True)
     kill_when("in a repair", lambda: files(1, "arriving/*"), (1,))
-    wait_for(lambda: cluster.ask("/v1/customers/erased-2/erase", {}) is not None)
+    wait_for(lambda: cluster.ask("/v1/customers/bob/erase", {}) is not None)
     kill_when("at an erasure's 202", lambda: True, ALL)
     took = wait_for(lambda: not any(holding(secret) for secret in secrets.values()), 180)
     print(f"PASS: the erased addresses had left every file of the nodes {took:.0f} s later", flush=True)
@@ -109,7 +109,7 @@ for folder in places:
 times = ["--archive-after=4m", "--key-window=1m", "--erase-within=1m"]
 try:
     old_orders.make(cluster, 0, 2000, True, [f"--archive={places[0]}", f"--backup={places[1]}", "--shards=1", *times])
-    secrets = {customer: place(customer) for customer in ("erased-1", "erased-2")}
+    secrets = {customer: place(customer) for customer in ("ada", "bob")}
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, 60, 300, "after-sales")
         strike(secrets)

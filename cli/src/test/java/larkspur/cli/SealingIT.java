@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 /** Real nodes that seal at every checkpoint, which a purge brings on twice a minute. */
 class SealingIT {
     private static final Map<String, String> SEALING =
-            Map.of("LARKSPUR_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Dlarkspur.cutBytes=2000");
+            Map.of("LARKSPUR_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Dlarkspur.cutBytes=500");
 
     /** No four of its letters occur elsewhere, so LZ4 leaves it whole. */
     private static final String ADAS_CODE = "qZxJvKwYpB";
