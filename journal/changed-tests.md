@@ -905,6 +905,7 @@ The reader did not compare the last two rows.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | The simulation's closing | Its operator also dismisses a failed capture whose card needs its shopper (seeds 192000000057 and 64009742876) | The hold had expired while captures were refused, and the simulator declines such a card when no shopper is there. That is the stated `charge: failed`, which no plain replay can end. It applies only if the ledger's last authorization is such a decline |
+| The simulation's closing | Its operator cancels an order that is stuck on an expired hold after a restore has lost its new card (seed 64000200037) | The manual says that such a hold can't be renewed, and the dead letter says to cancel the order. It applies only if the card was given between a copy and its restore |
 | The outside check, P3 and P13 | An order with a wait may have a second hold and a replay that nobody asked for | Only if the first hold stood until its last tenth. The check had no such order before, and `test_waits.py` shows that an earlier renewal, or one without a wait, fails both |
 | The outside check, P13 | An order with a wait may be charged after a restore with no replay, and may be cancelled by its timeout | Only if no provider stored a call of it between the copy and the restore, as the manual says. D23 judges the timeout. P13 was not judged for waits before |
 

@@ -99,7 +99,7 @@ None counted toward the backlog. The heap fell to 66 to 83 MiB at the split, whi
 ## What the outside check found
 
 Its scenario `waits` now has a split, an outage, an archive, erasures, renewals and a restore. In its first run, of 18,433 orders, one pass was answered 409 `wait_closed` although it had let its order be authorized: a cancellation had come between the pass's note and its answer.
-The request that made a pass now gets 202 in that case. The manual also promised that a restore parks every unfinished order, which was never meant for one that has only waited.
+The request that made a pass now gets 202 in that case, and a second run, of 19,325 orders, held every promise that it judges. The manual also promised that a restore parks every unfinished order, which was never meant for one that has only waited.
 
 ## What is left
 

@@ -56,7 +56,7 @@ final class Closing {
             replaysOfEverything.add(world.story.micros());
             runJob("/v1/replays");
             comeToRest();
-            dismissWhatCannotBePaid();
+            endWhatCannotBePaid();
         }
         failures.addAll(world.fleet.leaders().leftIn(Leaders.UNFINISHED));
         world.splits.judge().ifPresent(failures::add);
@@ -84,7 +84,7 @@ final class Closing {
     }
 
     /** No replay can renew the hold of an order that a recovery brought back without its token, or whose card needs its shopper. */
-    private void dismissWhatCannotBePaid() {
+    private void endWhatCannotBePaid() {
         for (Letter letter : letters()) {
             SeenOrder order = world.insist(
                     "a read",
@@ -102,8 +102,25 @@ final class Closing {
                                 order.getId(),
                                 answer -> then.accept(answer.getHttpStatus() == 202 ? answer : null)));
                 comeToRest();
+            } else if (order.getReason().equals("hold_expired") && mayHaveLostItsCard(order)) {
+                world.story.count("orders whose new card a restore had lost", 1);
+                world.<Exchange>insist(
+                        "a cancellation",
+                        then -> world.clients.intervene(
+                                "cancel", order, answer -> then.accept(answer.getHttpStatus() == 202 ? answer : null)));
+                comeToRest();
             }
         }
+    }
+
+    /** Its shopper gave another card after a copy that was then put back. The first card is never used again. */
+    private boolean mayHaveLostItsCard(SeenOrder order) {
+        return world.clients.history().stream()
+                .filter(exchange -> exchange.getRead().hasCard()
+                        && exchange.getRead().getOrderId().equals(order.getId()))
+                .anyMatch(card -> world.backups.forks().all().stream()
+                        .anyMatch(fork -> card.getSentMicros() < fork.startMicros()
+                                && fork.copyMicros() < card.getAnsweredMicros()));
     }
 
     private boolean needsItsShopper(SeenOrder order) {
