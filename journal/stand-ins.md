@@ -50,6 +50,19 @@ One machine is never a zone that is down, whatever its size, since a single mach
 - Each restart of a node costs its groups three changes of members, and each holds the group's writes for one round trip.
 - Shards have two copies for up to an hour while a zone is down. The alarm `copy_missing` stands meanwhile, and a drain of the zone ends the wait.
 
+### Can the second of those be removed?
+
+The shard waits only if the first node was cut off or frozen. One that has restarted needs both of its peers, as it did in release 0.5.0. None of these ways was built.
+
+| Option | What stands in its way |
+|---|---|
+| Keep the silent node a voter, and let gates ask the stand-in in its place | It loses an order. The node returns, commits with one peer and falls silent again, and that peer starts on an old disk. `check.sh stand-in` shows this in 27,000 states, and the same search holds without the shortcut |
+| The same, but a peer ignores the returned node until the stand-in or the other peer has recorded its return | It should be safe, and saves the changes of members. But it is a new rule of the gate, with a record that must outlast restarts and lost disks on two nodes. It needs a model of its own |
+| Make the stand-in a voter that gets data only once a second voter is silent | Raft allows it, and the shard would open after one copy even if neither node returns. But a voter without a log can't vouch for a start, so every restart beside it would be a cold one. `gone`, the hold and the alarms also take a voter for a copy |
+| Give stand-ins only for a node whose port refuses connections | It has no price, since that node has restarted anyway. But a lost zone refuses nothing, and that is the case that stand-ins are for |
+
+The trade as it stands is a wait in a rare double fault, which ends when the second node is started on any folder, for no wait when a node is restarted while a zone is away.
+
 ## On real processes
 
 `larkspur chaos --nodes 6 --machines 6 --zones 3 --seed 1 --rate 100 --faults lose-zone` ran once, on three busy cores. A zone of two nodes was cut off, and 7 s later a node of another zone was killed and started.

@@ -62,6 +62,7 @@ stand_in() {
   model=membership
   set -- "$@" -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12
   check 1 "$@" -DCHANGES=0 -DNO_STAND_IN
+  check 1 "$@" -DCHANGES=0 -DLEARNERS=1 -DNO_LEAVING_FOR_STAND_IN -DONLY_KEPT
   check 0 "$@" -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
   storage=-DHC4 check 0 "$@" -DCHANGES=1 -DLOSERS=11
   storage=-DHC4 check 0 "$@" -DCHANGES=3 -DLOSERS=9 -DWRITES=0

@@ -211,6 +211,9 @@ inline learnEpochIf(condition, x) {
 /* Below cluster version 5 a gate waits for every learner, which is -DALL_LEARNERS. */
 #if defined(NO_ASKING_LEARNERS)
 #define asked(entry) voters[entry]
+#elif defined(NO_LEAVING_FOR_STAND_IN)
+/* The silent node stays a voter, so that it counts again as soon as it returns, and gates ask the stand-in in its place. */
+#define asked(entry) (has(members[entry], N - 1) -> members[entry] & ~only(FOUNDERS - 1) : voters[entry])
 #elif defined(ALL_LEARNERS)
 #define asked(entry) members[entry]
 #else

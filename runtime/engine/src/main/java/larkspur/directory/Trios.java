@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /**
  * Puts one service's groups on trios of nodes that share all their groups, so that each node has two peers. Repairs scatter replicas, and
  * so does growing one node at a time. Each further peer costs a packet every tick, which on real machines is dearer than copying once.
+ * A machine's nodes get their peers on as many other machines as they can, so that those share its work and its repair. See journal/more-heirs.md.
  */
 final class Trios {
     private Trios() {}
@@ -69,6 +70,7 @@ final class Trios {
         free.sort(Comparator.comparingInt(
                 node -> shared.containsKey(node) ? shared.get(node).size() : Integer.MAX_VALUE));
         List<List<Integer>> trios = new ArrayList<>();
+        Map<String, Map<String, Integer>> machinesPeers = new HashMap<>();
         while (free.size() >= Founding.COPIES) {
             List<Integer> trio = new ArrayList<>(List.of(free.removeFirst()));
             while (trio.size() < Founding.COPIES) {
@@ -78,21 +80,23 @@ final class Trios {
                 // A machine with a third of the remaining nodes must be in every trio, or its last nodes would be left
                 // over.
                 Map<String, Long> left = free.stream()
-                        .map(node -> requireNonNull(locations.get(node)).machine())
+                        .map(node -> machineOf(node, locations))
                         .filter(machine -> !machine.isEmpty())
                         .collect(groupingBy(machine -> machine, counting()));
+                Map<String, Integer> sharedTrios = new HashMap<>();
+                trio.forEach(member -> machinesPeers
+                        .getOrDefault(machineOf(member, locations), Map.of())
+                        .forEach((machine, count) -> sharedTrios.merge(machine, count, Integer::sum)));
                 Optional<Integer> next = free.stream()
                         .filter(node -> trio.stream()
                                 .allMatch(member -> requireNonNull(locations.get(member))
                                                 .closenessTo(requireNonNull(locations.get(node)))
                                         == 0))
-                        .max(Comparator.<Integer, Boolean>comparing(node -> Founding.COPIES
-                                                * left.getOrDefault(
-                                                        requireNonNull(locations.get(node))
-                                                                .machine(),
-                                                        0L)
-                                        >= free.size() + trio.size())
-                                .thenComparingInt(node -> ties.getOrDefault(node, 0)));
+                        .max(Comparator.<Integer, Boolean>comparing(
+                                        node -> Founding.COPIES * left.getOrDefault(machineOf(node, locations), 0L)
+                                                >= free.size() + trio.size())
+                                .thenComparingInt(node -> ties.getOrDefault(node, 0))
+                                .thenComparingInt(node -> -sharedTrios.getOrDefault(machineOf(node, locations), 0)));
                 if (next.isEmpty()) {
                     return trios;
                 }
@@ -100,8 +104,18 @@ final class Trios {
                 free.remove(/* element */ next.get());
             }
             trios.add(trio);
+            List<String> machines = trio.stream()
+                    .map(node -> machineOf(node, locations))
+                    .filter(machine -> !machine.isEmpty())
+                    .toList();
+            machines.forEach(one -> machines.forEach(other ->
+                    machinesPeers.computeIfAbsent(one, _ -> new HashMap<>()).merge(other, 1, Integer::sum)));
         }
         return trios;
+    }
+
+    private static String machineOf(int node, Map<Integer, Location> locations) {
+        return requireNonNull(locations.get(node)).machine();
     }
 
     /** Lets no trio have two groups more than another. */

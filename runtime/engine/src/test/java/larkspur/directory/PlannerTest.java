@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -241,6 +242,35 @@ class PlannerTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aMachinesShardsHaveTheirHeirsOnAllMachinesOfTheOtherZones() {
+        int machines = 12;
+        ClusterMap clusterMap = founded(machines, 192);
+        for (int node = 0; node < 8 * machines; node++) {
+            // The founders come first, and each machine's other nodes then join together.
+            int machine = node < machines ? node : (node - machines) / 7;
+            clusterMap.put(NodeRecord.newBuilder()
+                    .setNode(node)
+                    .setProfile(Profile.newBuilder().setZone("z" + machine % 3).setMachine("m" + machine))
+                    .build());
+        }
+
+        assertThat(settle(clusterMap)).as("only what the new nodes hold").isEqualTo(84 * 6);
+
+        assertThat(settle(clusterMap)).isZero();
+        assertThat(mostPeers(clusterMap)).isEqualTo(2);
+        Map<String, List<String>> heirs = targets(clusterMap).stream()
+                .collect(Collectors.groupingBy(
+                        nodes -> clusterMap.locationOf(nodes.getFirst()).machine(),
+                        Collectors.mapping(
+                                nodes -> clusterMap.locationOf(nodes.get(1)).machine(), Collectors.toList())));
+        assertThat(heirs.values())
+                .hasSize(machines)
+                .allSatisfy(ofOne -> assertThat(ofOne)
+                        .hasSize(16)
+                        .allMatch(machine -> Collections.frequency(ofOne, machine) <= 3));
     }
 
     @Test
