@@ -1,5 +1,7 @@
 package larkspur.directory;
 
+import static java.util.stream.Collectors.toMap;
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -22,15 +24,44 @@ import larkspur.replication.GroupId;
 
 /** Works out where every group should end up, given the nodes as they are now. */
 final class Planner {
+    private static final int LONGEST_CIRCLE = 6;
+
     private Planner() {}
 
     /**
-     * Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is.
+     * Where services share nodes, a plan may undo the one before, although both are even. If each also moved the directory's leader, who
+     * plans anew, that would never end. The groups then stay where they are.
      *
+     * @param clusterMap a copy, since it changes meanwhile
      * @param stillDraining live nodes that have yet to give up their last replica
      * @param hot see {@link HotGroups#weights}
      */
     static Map<GroupId, List<Integer>> goals(
+            ClusterMap clusterMap, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
+        Supplier<Map<GroupId, List<Integer>>> plan = () -> plan(clusterMap, shortOfDisk, stillDraining, hot);
+        List<GroupPlacement> now = List.copyOf(clusterMap.groupPlacements());
+        Map<GroupId, List<Integer>> homes = now.stream().collect(toMap(GroupPlacements::idOf, GroupPlacements::homeOf));
+        Map<GroupId, List<Integer>> goals = plan.get();
+        Map<GroupId, List<Integer>> later = goals;
+        for (int turn = 1; turn < LONGEST_CIRCLE && !later.equals(homes) && movesLeader(clusterMap, later); turn++) {
+            later.forEach((group, nodes) -> clusterMap.put(clusterMap.groupPlacement(group).toBuilder()
+                    .clearHome()
+                    .clearTarget()
+                    .addAllTarget(nodes)
+                    .build()));
+            later = plan.get();
+        }
+        now.forEach(clusterMap::put);
+        return later.equals(homes) ? homes : goals;
+    }
+
+    private static boolean movesLeader(ClusterMap clusterMap, Map<GroupId, List<Integer>> goals) {
+        List<Integer> goal = goals.getOrDefault(Directory.GROUP, List.of());
+        return goal.indexOf(clusterMap.groupPlacement(Directory.GROUP).getTarget(0)) != 0;
+    }
+
+    /** Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is. */
+    private static Map<GroupId, List<Integer>> plan(
             ClusterMap clusterMap, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
         // The directory is the cheapest to move, so it comes first.
         List<List<GroupPlacement>> services = List.copyOf(clusterMap.groupPlacements().stream()

@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import java.util.stream.Stream;
 import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -423,6 +424,44 @@ class PlannerTest {
             assertThat(mostPeers(clusterMap)).isEqualTo(2);
             assertEven(clusterMap);
             assertThat(settle(clusterMap)).isZero();
+        }
+    }
+
+    /** Each new leader of the directory plans anew. In seed 160009748822 two plans took turns at moving that leader. */
+    @Test
+    void plansThatMoveTheDirectorysLeaderEndThoughServicesShareTheirNodes() {
+        ClusterMap clusterMap = new ClusterMap(new Founding(
+                Collections.nCopies(7, Profile.getDefaultInstance()),
+                7,
+                List.of(),
+                Map.of("intake", List.of(0, 4, 2), "payment", List.of(0, 3, 1), "shipping", List.of(5, 0, 4), "stock", List.of(4, 2, 6))));
+        for (int model : List.of(0, 4, 5, 1)) {
+            clusterMap.put(clusterMap.seats().get(model).toBuilder()
+                    .setNode(clusterMap.seats().size())
+                    .build());
+        }
+        place(clusterMap, "directory", "9 5 3");
+        place(clusterMap, "intake", "0 4 2, 2 0 4, 4 0 2, 7 0 8, 7 4 8, 2 7 8, 8 2 7");
+        place(clusterMap, "payment", "0 3 1, 1 0 3, 3 0 1, 7 0 10, 3 10 7, 1 7 10, 10 1 7");
+        place(clusterMap, "shipping", "5 0 4, 4 5 0, 0 5 4, 9 7 8, 7 8 9, 8 9 7, 5 7 9");
+        place(clusterMap, "stock", "4 2 6, 4 6 2, 8 4 6, 2 4 8, 8 6 4, 6 2 8, 6 8 2");
+
+        for (int plan = 0; plan < 4; plan++) {
+            settle(clusterMap);
+        }
+        var settled = allTargets(clusterMap);
+        settle(clusterMap);
+
+        assertThat(allTargets(clusterMap)).isEqualTo(settled);
+    }
+
+    private static void place(ClusterMap clusterMap, String service, String targets) {
+        List<String> byShard = List.of(targets.split(", ", -1));
+        for (int shard = 0; shard < byShard.size(); shard++) {
+            clusterMap.put(clusterMap.groupPlacement(new GroupId(service, shard)).toBuilder()
+                    .clearTarget()
+                    .addAllTarget(Stream.of(byShard.get(shard).split(" ", -1)).map(Integer::valueOf).toList())
+                    .build());
         }
     }
 }
