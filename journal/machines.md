@@ -43,8 +43,16 @@ Seeds 9715511 and 9717357 drained the only node of a third machine, and that dra
 
 ## Founding twelve machines of eight nodes
 
-In the directory's simulation, twelve founders with 192 empty shards took 21 s to admit 84 nodes one after another, and 40 s more to spread the shards. Every node then had two peers.
-The machines also ended in fixed threes, so all of a lost machine's work goes to two others.
+In the directory's simulation, twelve founders with 192 empty shards first took 21 s to admit 84 nodes, and 40 s more to spread the shards. The 21 s were the test's own, which applied for one node after another.
+Nodes that apply together, as real ones do, are admitted in one review, within 0.1 s.
+
+The spreading was slow because each node sent one copy at a time. A group that holds under 1 MiB and logs next to nothing now counts as a sixteenth of a move.
+Three founders with 48 shards then spread to 24 nodes in 7.6 s in place of 38, and the twelve machines take 7.6 s too. Three of those seconds are the directory's wait for further nodes.
+
+## Plans that went round in a circle
+
+Seed 160009748822 never came to rest. Its services shared nodes, and two plans, both even, each moved one replica of `shipping` and the directory's leader, who then planned anew. 3,000 random layouts of that kind did not show it.
+I did not find a rule that makes every plan a fixed point. The planner now follows up to six plans ahead for as long as each moves that leader, and changes nothing if they lead back to the present.
 
 ## Many logs on one disk
 
@@ -63,11 +71,10 @@ The neighbours' noise outweighs any effect of the count, so this shows only that
 
 - **The sales on separate machines.** `bench/fleet --sale` has the four. Eight nodes have 1 GiB of log each on a large disk, and the sale `zone` stores about 6 GB on each machine, so give `--data` 20 GB.
   `bench/aged` fills only a cluster of `up`, so those machines start without old orders.
-- **More heirs.** Nothing is built. `Trios.regroup` is the one place that gives a node two peers. A rival would form blocks of six or nine nodes in which each pair of zones shares equally many shards,
-  with four or six shards a node. Compare them under stolen CPU on quiet cores, since each further peer costs a packet a tick.
-- **Splits side by side.** Nothing is built. Shards are numbered without gaps, and the map, the backup and a restore rely on that. So several parents could install their children's fences at once, but must fork in order.
-- **Node numbers.** They still end at 10,000. A machine that returns under its URL keeps its numbers, if it was drained and is resumed. A new URL could take over the seat of a drained node that is silent, with a new value in the seat's `era`,
-  which the handshake already compares. That needs `twins.pml` first, since the old machine may come back. The heartbeat's period also grows with every seat, so it should count only nodes that have not left.
+- **[More heirs](more-heirs.md)** and **[splits side by side](splits-side-by-side.md)** have entries of their own.
+- **Node numbers still end at 10,000.** A machine that returns under its URL keeps its numbers, also on an empty disk, and the guide now says to do that. Nodes that have left no longer lengthen the heartbeat.
+  I decided against giving a drained node's number to a new URL. If the old machine came back, it would fetch the latest map and pass for the new one, which counts as a lost disk for each of its nodes at once.
+  It could also tell a starting peer with an old map that it holds nothing. A safe way needs the seat's era in the folder, the application and every message of a gate, and a model of its own.
 
 ## Rehearsals of the four sales
 

@@ -23,6 +23,19 @@ No rule of [the model](splitting.md#the-fences) changes. To each shard, waiting 
 - **The directory still takes children in order.** One that is reported early is taken from the last heartbeats when its turn comes.
 - **The backup's check no longer waits for each predecessor's next segment,** but looks back through the splits itself. Its lag holds up the next splits, and not those that are ready.
 
+## Runs
+
+**The gain has been shown only in the simulation.** Each row doubles 24 shards, in one run.
+
+| Where | One at a time | Side by side |
+|---|---|---|
+| Six simulated nodes, at 200 orders a second | 6.8 s | 2.6 s |
+| Three cold nodes that shared three busy cores with the load and the simulators, at 60 a second. `verify` passed | 9.0 s, with a slowest accept of 0.24 s | 9.0 s, and 1.0 s |
+
+On three nodes every fork needs the same cores and disk, so nothing can overlap. In [a run that overloaded nine nodes](more-heirs.md#on-one-machine-a-void-comparison), few shards split in either way,
+and seven that were ready gave up. Each of those had made no calls for 2 s or more.
+
 ## What is left
 
-A shard that can't split still holds up all later ones.
+- Time a doubling on separate machines, under a load that they can hold.
+- A shard that can't split still holds up all later ones.
