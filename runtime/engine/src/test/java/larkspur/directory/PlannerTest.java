@@ -1,7 +1,5 @@
 package larkspur.directory;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -12,7 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
 import larkspur.directory.v1.NodeRecord;
@@ -269,9 +269,8 @@ class PlannerTest {
                                 nodes -> clusterMap.locationOf(nodes.get(1)).machine(), Collectors.toList())));
         assertThat(heirs.values())
                 .hasSize(machines)
-                .allSatisfy(ofOne -> assertThat(ofOne)
-                        .hasSize(16)
-                        .allMatch(machine -> Collections.frequency(ofOne, machine) <= 3));
+                .allSatisfy(ofOne ->
+                        assertThat(ofOne).hasSize(16).allMatch(machine -> Collections.frequency(ofOne, machine) <= 3));
     }
 
     @Test
@@ -434,7 +433,15 @@ class PlannerTest {
                 Collections.nCopies(7, Profile.getDefaultInstance()),
                 7,
                 List.of(),
-                Map.of("intake", List.of(0, 4, 2), "payment", List.of(0, 3, 1), "shipping", List.of(5, 0, 4), "stock", List.of(4, 2, 6))));
+                Map.of(
+                        "intake",
+                        List.of(0, 4, 2),
+                        "payment",
+                        List.of(0, 3, 1),
+                        "shipping",
+                        List.of(5, 0, 4),
+                        "stock",
+                        List.of(4, 2, 6))));
         for (int model : List.of(0, 4, 5, 1)) {
             clusterMap.put(clusterMap.seats().get(model).toBuilder()
                     .setNode(clusterMap.seats().size())
@@ -460,7 +467,9 @@ class PlannerTest {
         for (int shard = 0; shard < byShard.size(); shard++) {
             clusterMap.put(clusterMap.groupPlacement(new GroupId(service, shard)).toBuilder()
                     .clearTarget()
-                    .addAllTarget(Stream.of(byShard.get(shard).split(" ", -1)).map(Integer::valueOf).toList())
+                    .addAllTarget(Stream.of(byShard.get(shard).split(" ", -1))
+                            .map(Integer::valueOf)
+                            .toList())
                     .build());
         }
     }
