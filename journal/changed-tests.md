@@ -937,6 +937,7 @@ A second reader accepts these from their diffs, except that it did not compare `
 | `verify`, P6 | A wait of a called-off order may go from `passed` to `closed` between two recoveries | The first had shown a pass that came too late. It applies only to an order that a recovered shard already showed as called off. Seed 394000000053 |
 | The outside check, P13 | An order may be cancelled unasked if a restore has gone back before the pass that gave it a new address. A shortage's timeout counts as a wait's | The manual says both. No other amended order is excused, and D25 requires that an amendment outlasts a restore and that a shortage gets its time |
 | The outside check, P19 | In the record up to a restore, which has no audit, a booking and its capture may be for an amendment that was asked for and never answered | The whole record still holds both against what the audit shows. Seed 2 of `waits` |
+| `StripeAdapterTest` | After `check-provider`, exactly one order has half of its hold captured and refunded | That is the trial of an amendment. All others are held to the same amounts as before |
 | `verify`, P33 | An order counts in the timeline of its first call, if that is earlier than that of its first sighting | It still counts in exactly one. Seed 64009747402 took orders from before and after a restore for one timeline's, since none had been seen before a second restore |
 ## Calls written straight into their batch, and the earlier rule for ticks
 

@@ -34,7 +34,9 @@ class StripeAdapterTest extends StripeFixture {
         assertThat(adapter.database.query(
                         "SELECT DISTINCT order_id FROM calls", row -> stripe.account.of(row.getString(1))))
                 .contains(new Money(0, 200, 200))
-                .isSubsetOf(NONE, new Money(0, 200, 200));
+                // One trial amends its order, and captures half of the hold.
+                .containsOnlyOnce(new Money(0, 100, 100))
+                .isSubsetOf(NONE, new Money(0, 200, 200), new Money(0, 100, 100));
     }
 
     @Test
