@@ -22,7 +22,7 @@ and it led nothing for five minutes beside two peers that could barely carry thr
 | A node that has been over 70% busy for 5 s hands one shard on (`LoadEvener`) | [A hand-over pays for itself](cost-of-a-hand-over.md) in about that time, and many spells of stolen CPU are shorter |
 | It picks the shard and the follower that leave the busier of the two nodes least busy. The heir must end ten points under the giver, and under 75% | Each move then lowers a maximum, so no series of moves can go round. It works for any number of peers |
 | It keeps its last shard, and gives none to a node that does not lead all its own | That node's take-back knows how its earlier tries went |
-| Two hot shards of one node are parted, whatever room the heir seems to have | A node that sheds orders makes its shards look light, so this goes by a count. The heir then passes its light shards on |
+| Two hot shards of one node are parted if an heir is less busy, whatever room it seems to have | A node that sheds orders makes its shards look light, so this goes by a count. The heir then passes its light shards on |
 | After a take-back, a queue counts for nothing for 4 s | Only inherited shards had been given time to settle |
 | A node whose delay is a queue gives half of its shards at a time, and its last only 5 s later | A queue shrinks with each shard that leaves |
 | A resting node tries after a quarter of its rest, if its heir has been over 70% busy for 5 s | Only a grave delay had shortened the rest |
@@ -45,3 +45,6 @@ The directory's leader asks for a split (`HotShards`) once a shard has for 5 s h
 | **Split up to the hot shard, if each half has a quarter of its requests** | It needs no new stored format. On average it adds half as many shards again, for good |
 
 Customers are hashed, so a real hot shard is mostly one hot customer, such as a guest account. No split helps there, which is why the halves are counted. A child starts on its parent's node, and the rule for two hot shards then parts them.
+
+On real processes, three nodes that stood still for 78% of the time took 600 orders a second, 58% of them on one shard. It was split, no order was turned away, and `verify` passed. The load lagged, so that run shows no gain.
+It did show a node handing a shard that was catching up, and so looked hot, to an heir that was full. The heir must now be the less busy.

@@ -45,7 +45,10 @@ record LoadEvener(int self, NodeLoads loads) {
                 }
                 double cost = loads.costToHeir(replica, peer);
                 double heirs = loads.usualBusyShareOf(node) + cost;
-                boolean parts = leadsTwoHot && hot.test(replica) && countLedBy(node, hot, replicas) == 0;
+                boolean parts = leadsTwoHot
+                        && hot.test(replica)
+                        && countLedBy(node, hot, replicas) == 0
+                        && loads.usualBusyShareOf(node) <= busy - LEAST_GAIN;
                 double peak = Math.max(heirs, busy - cost);
                 boolean evens = heirs <= Math.min(MOST_BUSY_HEIR, busy - LEAST_GAIN)
                         && cost > 0

@@ -100,6 +100,16 @@ class SickNodeTest {
     }
 
     @Test
+    void twoHotGroupsStayIfTheirHeirsAreFull() {
+        IntStream.range(1, 3).forEach(node -> cluster.process(node).setSaturated(true));
+        run(6);
+        weightOfGroupZero = 3;
+        weightOfGroupThree = 3;
+        run(20);
+        assertThat(terms).isZero();
+    }
+
+    @Test
     void aGroupLeavesABusyNodeBeforeItIsSlowAndReturnsOnlyWhenThereIsRoom() {
         costOfNodeOnesWrites = WRITE_COST.multipliedBy(17).dividedBy(10);
         assertThat(run(9)).isLessThan(LIMIT);
