@@ -73,7 +73,7 @@ public final class RecentLatency {
 
     private Stream<Histogram> inWindow(long nowNanos) {
         long first = TimeUnit.NANOSECONDS.toSeconds(nowNanos) - seconds.length + 1;
-        return Stream.of(seconds).filter(second -> second.getStartTimeStamp() >= first);
+        return Stream.of(seconds).filter(second -> second.getStartTimeStamp() >= first && second.getTotalCount() > 0);
     }
 
     /** Writes the percentiles of these nodes' requests together. */

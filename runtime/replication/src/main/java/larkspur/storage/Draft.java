@@ -52,7 +52,7 @@ public final class Draft {
         try (Cursor cursor = rows.cursor(start, to)) {
             Key key = cursor.seek(start);
             if (span.equals(Span.ALL)) {
-                gaps.foundEmpty(from, key == null ? to : key);
+                gaps.scanned(from, to, key);
             }
             while (key != null && visitor.test(key.toByteString(), cursor.value())) {
                 key = cursor.next();
@@ -150,6 +150,7 @@ public final class Draft {
     /** Lets the action see and change the committed rows alone, and then makes the uncommitted writes again on top. */
     void beneath(Runnable action) {
         revert();
+        gaps.forgetUnused();
         action.run();
         for (Entry entry : sealed) {
             redo(entry, new EffectBuffer().load(entry.effects));

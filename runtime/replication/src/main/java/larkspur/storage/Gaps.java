@@ -1,5 +1,7 @@
 package larkspur.storage;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Map;
@@ -8,10 +10,14 @@ import java.util.TreeMap;
 
 /**
  * Ranges that scans found empty. A queue is scanned from its start and deleted from its front, so without these each scan
- * would walk over the tombstones of every row taken so far.
+ * would walk over the tombstones of every row taken so far. A timer is scanned ten times a second even if it has never had a row,
+ * and would read a block from each file that has another row of its table.
  */
 final class Gaps {
     private static final int MOST_GAPS = 256;
+
+    /** A table's byte, and perhaps the letter of a section. */
+    private static final int BYTES_OF_A_START = 2;
 
     /** From each gap's start to its end. No two overlap. */
     private final NavigableMap<Key, Key> gaps = new TreeMap<>();
@@ -25,8 +31,16 @@ final class Gaps {
         return gap != null && from.isBefore(gap.getValue()) ? gap.getValue() : from;
     }
 
-    void foundEmpty(Key from, Key to) {
-        if (!tablesWithDeletes.get(from.table()) || !skip(from).isBefore(to)) {
+    /** @param first the first row that a scan of this range has found */
+    void scanned(Key from, Key to, @Nullable Key first) {
+        boolean unused = first == null && from.bytes().length <= BYTES_OF_A_START;
+        if (unused || tablesWithDeletes.get(from.table())) {
+            add(from, first == null ? to : first);
+        }
+    }
+
+    private void add(Key from, Key to) {
+        if (!skip(from).isBefore(to)) {
             return;
         }
         if (gaps.size() >= MOST_GAPS) {
@@ -48,8 +62,26 @@ final class Gaps {
             return;
         }
         Key key = Key.of(row);
-        if (key.isBefore(skip(key))) {
-            gaps.put(gaps.floorKey(key), key);
+        if (!key.isBefore(skip(key))) {
+            return;
         }
+        if (tablesWithDeletes.get(table)) {
+            gaps.put(gaps.floorKey(key), key);
+        } else {
+            // A table that has come into use must not pay for a search at each write.
+            forget(table);
+        }
+    }
+
+    /** For when rows may have come into unused tables in another way than through {@link #written}. */
+    void forgetUnused() {
+        IntStream.range(0, Key.TABLES)
+                .filter(table -> tablesWithGaps.get(table) && !tablesWithDeletes.get(table))
+                .forEach(this::forget);
+    }
+
+    private void forget(int table) {
+        gaps.keySet().removeIf(start -> start.table() == table);
+        tablesWithGaps.clear(table);
     }
 }

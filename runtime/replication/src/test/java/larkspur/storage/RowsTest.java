@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.stream.Stream;
 import static larkspur.storage.Fixtures.IMMEDIATE;
 import static larkspur.storage.Fixtures.effect;
 import static larkspur.storage.Fixtures.key;
@@ -153,6 +154,34 @@ class RowsTest {
             }
         }
         assertThat(scan(draft, "q", "r", 1)).isEmpty();
+    }
+
+    @Test
+    void anUnusedSectionIsReadFromTheFilesOnlyOnce() throws IOException {
+        apply(effect(Kind.PUT, "t", "totals"));
+        checkpoint();
+        Draft draft = new Draft(rows);
+        assertThat(scan(draft, "te", "tf", 1)).isEmpty();
+        try (Stream<Path> files = Files.list(root.resolve(ROWS))) {
+            for (Path file : files.toList()) {
+                Files.write(file, new byte[(int) Files.size(file)]);
+            }
+        }
+        write(draft, Kind.PUT, "t", "later totals");
+        assertThat(scan(draft, "te", "tf", 1)).isEmpty();
+        assertThatThrownBy(() -> scan(draft, "tf", "tg", 1)).isInstanceOf(Corruption.class);
+    }
+
+    @Test
+    void anUnusedSectionShowsItsFirstRowsHoweverTheyCome() {
+        Draft draft = new Draft(rows);
+        assertThat(scan(draft, "te", "tf", 5)).isEmpty();
+        write(draft, Kind.PUT, "te2", "draft");
+        write(draft, Kind.PUT, "te1", "draft");
+        assertThat(scan(draft, "te", "tf", 5)).containsExactly("te1=draft", "te2=draft");
+        assertThat(scan(draft, "u", "v", 5)).isEmpty();
+        apply(effect(Kind.PUT, "u1", "entry"));
+        assertThat(scan(draft, "u", "v", 5)).containsExactly("u1=entry");
     }
 
     @Test

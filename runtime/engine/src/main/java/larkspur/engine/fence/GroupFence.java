@@ -578,7 +578,7 @@ public final class GroupFence {
         closeIfMarked();
         if (leases.areEverywhere()
                 && (isServing() || (isOpen() && row.getFounding()))
-                && !regionNames().containsAll(list.namesOfWitnessing())) {
+                && lacksAWitness()) {
             int known = regions.size();
             addRegions(list.witnessing());
             addClaims();
@@ -695,6 +695,10 @@ public final class GroupFence {
         if (next.getClaimsCount() > row.getClaimsCount()) {
             save(next);
         }
+    }
+
+    private boolean lacksAWitness() {
+        return !list.witnessing().isEmpty() && !regionNames().containsAll(list.namesOfWitnessing());
     }
 
     private List<String> regionNames() {
