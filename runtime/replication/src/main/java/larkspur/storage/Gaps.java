@@ -1,12 +1,12 @@
 package larkspur.storage;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranges that scans found empty. A queue is scanned from its start and deleted from its front, so without these each scan

@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.stream.Stream;
 import static larkspur.storage.Fixtures.IMMEDIATE;
 import static larkspur.storage.Fixtures.effect;
 import static larkspur.storage.Fixtures.key;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.storage.Effect.Kind;
 import org.junit.jupiter.api.AfterEach;

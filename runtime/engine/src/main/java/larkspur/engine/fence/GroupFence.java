@@ -576,9 +576,7 @@ public final class GroupFence {
     /** Call it several times a second. */
     public void upkeep() {
         closeIfMarked();
-        if (leases.areEverywhere()
-                && (isServing() || (isOpen() && row.getFounding()))
-                && lacksAWitness()) {
+        if (leases.areEverywhere() && (isServing() || (isOpen() && row.getFounding())) && lacksAWitness()) {
             int known = regions.size();
             addRegions(list.witnessing());
             addClaims();
