@@ -911,7 +911,10 @@ The reader did not compare the last two rows.
 
 A second reader accepts these, and **tightened** the last: any order could be cancelled unasked with the reason `wait_timed_out`, although D23 looks only at orders with a wait. It now needs one.
 
+| Test | Change | Why it is as strict |
+|---|---|---|
 | The outside check, D24 | It lets a recovery reject a challenge that was open, and a renewal's decline reject one that had held | The manual states both. The first needs no `authorized` before the restore and no rejection before the copy, and the second a decline after `authorized` |
+
 ## Keys that expire in place, and sealed files that are mended alone
 
 | Test | Change | Why it is as strict |
@@ -939,6 +942,7 @@ A second reader accepts these from their diffs, except that it did not compare `
 | The outside check, P19 | In the record up to a restore, which has no audit, a booking and its capture may be for an amendment that was asked for and never answered | The whole record still holds both against what the audit shows. Seed 2 of `waits` |
 | `StripeAdapterTest` | After `check-provider`, exactly one order has half of its hold captured and refunded | That is the trial of an amendment. All others are held to the same amounts as before |
 | `verify`, P33 | An order counts in the timeline of its first call, if that is earlier than that of its first sighting | It still counts in exactly one. Seed 64009747402 took orders from before and after a restore for one timeline's, since none had been seen before a second restore |
+
 ## Calls written straight into their batch, and the earlier rule for ticks
 
 | Test | Change | Why it is as strict |
@@ -947,3 +951,65 @@ A second reader accepts these from their diffs, except that it did not compare `
 | `PaceTest` | It is that of release 0.5.0 again | So is the rule, which [was taken back](a-cold-core.md#changes-to-the-code) |
 | `RehearsalTest` | It rehearses until 2,000 orders are confirmed, where it had asked for one in 12 s | It asks for more, and no longer depends on the machine's speed. With TLS, a busy machine confirmed none in that time |
 | `LoadMonitorTest.aBacklogMayGrowWhileTheLoopHasTimeToSpareThoughItsDelaysAreLong` | It names the three priorities that it had meant by "all" | A fourth, for timeouts, gives way at 55%, and this loop is 60% busy |
+
+## A reading of the changes since 185d7e7a
+
+An independent model reader, which wrote none of them, read the diffs up to ee38f6d1 beside the manual. It ran no test and changed no code, so **every tightening below is still to be made**, and none has been tried on a seed.
+A gap here is one that the checker's code allows. None is known to hide a bug.
+
+### Looser than they need to be
+
+| Change | What would now pass | Does the manual state it? | How to tighten it |
+|---|---|---|---|
+| The outside check, P13: a lost address | Any unasked cancellation of an order with a request for a new address between a copy and its restore. The request may have been refused, the order may be booked, and the cancellation may come before the restore | Only for an order that is not booked, after the restore | In `may_have_lost_its_address`, leave out calls that got 4xx and orders that were booked before `restored_at`. Pass it the sighting, and require that it ends after `restored_at` |
+| The outside check, D23 | An order that is cancelled with `wait_timed_out` although its amending pass got 202. P13 leaves that to D23, which looks only at plain passes. D25 covers it only for a shortage | No | Add the calls `amend` to `passed` in `a_timeout_cancels_only_when_due`, and to the probe "a restore lost a pass" in `restores.py` |
+| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | In `_was_open_at_a_restore`, also require that the ledger has no `void` of the order before `restored_at`. For `renewal_declined`, require `own_replays` or a replay that was asked for |
+| `verify`, P6 | A pass that got 202 and is then lost, if the order had been through a recovery and every answer that showed the pass also showed it called off. A pass that has taken effect now gets 202 on a cancelled order, so that can happen | No. An answered pass outlasts any restore, and no page says that `passed` can become `closed` | Withhold `mayLoseLatePass` from a wait for which `order.changes()` has a pass with 202. State the remaining case in the guide to waits |
+| `verify`, P35: a repeated pass | Once the address is gone, a repeat with other quantities or adjustments may get 202 | Only the address goes uncompared | In `repeatsUnknownAddress`, also require an earlier request for that wait whose amendment is equal after `clearShipTo` |
+| `verify`, P35: a missing address | A new address may vanish on any order whose version names a timeline above 0, even if its pass came after the last recovery. P31 does not judge that case either | Only after a restore to a time before the pass | In `mayHaveLostAddress`, require a later timeline than that of the pass's first 202, if it got one that was no repeat |
+| `verify`, P35: `wait_closed` | An amendment that got 409 `wait_closed` may show on a called-off order. That was true of the nodes until 426cbdbd | No | Delete that clause of `add`, or keep it only for an order that a later recovery has changed |
+| The simulation's closing: a lost card | Its operator cancels an order on an expired hold also if the card was refused, or was given while a twin ran, which loses nothing. So a renewal that wrongly gives up is cleared away there | Only if a restore has lost the card | In `mayHaveLostItsCard`, leave out cards that got 4xx, and forks of the kind `TWIN` |
+| The simulation's closing: a card that needs its shopper | It dismisses the failed capture whichever `tok_challenge` card was declined, even one that never held | Yes, for a renewal with the card that held | In `needsItsShopper`, require the token of the last hold, and that this hold had expired |
+| `RehearsalTest` | It asks for more orders, but of the kind `BRIEF`, where it was `FULL`, which its row leaves out. No test names `FULL` now. A rehearsal that stalls fails only after an hour for each case, and one that is very slow passes | No promise is involved | Give it five minutes in place of the hour. Add a case of `FULL` that stops by its `hasRoom` argument |
+| The soak | Its new condition looks only at each day's end, and the run that passed it had logged a late purge in between. With files of 8 KB the ratio was 2.8, and the files grew together with the mend, so the mend alone is unproven. Its earlier conditions had passed with small files too | No. A purge is due within `erase-within` | Sample `larkspur_purge_age_ratio` every second, or fail on that line in a log. Run the mend once with files of 8 KB |
+
+### Accepted
+
+| Change | Why |
+|---|---|
+| `verify`, P18 | The amount and the metadata must still match. An amended reservation then fails P19 unless a pass of that very order leads to its lines |
+| `verify`, P33 | The first call is the better evidence of when an order was placed. An older gap stays: an order that a restore has kept does not count against later ones, though the manual excuses only those that it lost |
+| The outside check, P19 and P20 | Only the booking, the capture and the units sold follow the amendment, and D25 demands its request. The case without an audit is judged again in the whole record. It may raise a false alarm for an unanswered change of the address alone, since it goes by the lines |
+| The outside check, P13: a shortage's timeout | D25 fails it without a partial reservation, before its time, or after an amendment |
+| `Verdict` | A key that is left behind must name a listed order, and the table that held such keys was not checked before. `readRows` retries only for a damaged file. `World.insist` allows 5 s for each of its 20 tries, so a repair may take 100 s, not 5 s as its row says |
+| `LostDisks` | It has not changed. The operator's word in `Caretaker` would also have cleared the system's bug of seed 9727238, so only `HoldTest` and the model now guard that mend |
+| `GrowthTest` | The same bounds now apply to the table `k`, and `f` must stay empty. It no longer shows that no key outlasts its order, which is the design now |
+| `LoadMonitorTest` | It demands the same three priorities, and that the fourth gives way |
+| `SealingIT` | Only the size of a cut changed. It must still find the address in sealed files before the erasure |
+| `StripeAdapterTest` | It allows one more outcome, exactly once. It does not say which order has it |
+| `BatchesTest`, `PaceTest` | `PaceTest` is that of 0.5.0. `BatchesTest` keeps its assertions on answers. Its new one, that a call is answered once, runs on the loop's thread, where a failure may not reach the test. `CallBatcherTest` was not compared with the cases that it took over |
+
+### Changes that had no row
+
+| Change | Verdict |
+|---|---|
+| The outside check's scenario `waits` has `meddling=False`, and another workload | **Looser** in one way. It gained a split, an outage and a restore, but no operator acts on its recent orders at random any more. Shoppers still cancel. Keep the earlier `_waits` as a second scenario |
+| `verify`, P19: an amended order whose request is not on record | **Looser.** `unlikeOrder` judges only its capture's amount. It should still hold each authorization between `total` and `original_total`, and a booking's units to at most the reservation's |
+| `verify`, P20 and the units of refunds and shipments | Accepted. They follow a partial reservation and an amended booking, and P19 and P35 judge those |
+| `Topic` tells events apart by their occasion, and leaves `order.amended` out of an order's story | Accepted, since the last such event must have the order's total. Nothing counts them, so it should also allow at most one for each passed wait |
+| `BackupRestore` waits up to three minutes for sealed files before it reads the promised orders | Accepted. It waits only while files are absent, and demands the same of each order |
+| `Closing` also demands that each shard counts no unfinished order, and that no damaged file is left | Stricter |
+| `CatchUpTest` and `RetryBudgetTest` each lose an expected failure | Stricter |
+| `MoverTest`, `StepLayoutTest`, `PackedBasketTest`, `DiskRoomTest`, `SickNodeTest`, `OutageDetectorTest`, the gate's `Model`, `FakeAccount`, `SealedBackupTest`, `membership.pml`, and the addresses in the Kubernetes test | They gain arguments, cases or a shared helper, and lose no assertion |
+
+`ClientKeysTest`, `SealedReplicasTest` and `SealedCopies` were left to the earlier reader. The shoppers of the outside check, the tests of the pages, and the helpers `Shop`, `Simulator` and `FlawedAdapter` were not read.
+
+### What the guarantees gained
+
+No assumption is new. There is one new promise, that an order is booked and charged as it was amended, and there are three new or wider exceptions.
+
+1. A second hold needs no replay for any order with waits, in the last hour of a hold that would end before the order could be confirmed. Before, the wait itself had to outlast the hold. The outside check judges only that the hold's end was near.
+2. After a restore, an order that has only waited since the backup is not parked, and so can be charged with no replay.
+3. A restore to a time before an amendment loses its new address, and the order is cancelled unless it was booked.
+
+The checkers also excuse three things that only the guides state, and that belong among the edges of a restore: it rejects an open challenge, it can lose a replaced card so that a hold can't be renewed, and it forgets the claims of lost orders.
