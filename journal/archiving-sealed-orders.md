@@ -58,14 +58,14 @@ Each row below is one run, and gives the bytes written in a day for each order o
 | Before: keys are moved, and sweeps go by the clock | 1,783 and 2,070 on days 10 and 11 | 3,280 and 3,204 on days 9 and 10 |
 | Changes 1 to 4, which I did not measure apart | | 1,184 on day 9 |
 | And 5 | | 995 on day 9, and a mean of 1,170 on days 10 to 14 |
-| And 6, with the keys' sweeps bounded in the benchmark as they are in intake | **A mean of 981** on days 10 to 15, from 933 to 1,107 | **A mean of 1,085** on days 10 to 14, from 1,046 to 1,192 |
+| And 6, with the keys' sweeps bounded in the benchmark as they are in intake | **A mean of 981** on days 10 to 15, from 933 to 1,107 | **A mean of 1,098** on the same days, from 1,046 to 1,192 |
 
 | Where a usual day's bytes go | Checkpoints | Merges | Sealing and gathering | Pruning | Lists of runs |
 |---|---|---|---|---|---|
 | No late changes | 289 | 265 | 331 | 22 | 33 |
 | One in fifty changes | 292 | 271 | 334 | 95 | 52 |
 
-So the goal of 1,000 is met narrowly for orders that never change, and missed by a twelfth with refunds. The lists are as long at any scale, so a full-sized shard should write an eighth of that column.
+So the goal of 1,000 is met narrowly for orders that never change, and missed by a tenth with refunds. The lists are as long at any scale, so a full-sized shard should write an eighth of that column.
 The log and the archive's own files are not counted. Nor are erasures, each of which rewrites about two files of 10 MB for each day on the nodes, or orders that all get a shipment a day later, which are written twice.
 
 ## The sweep for erased data

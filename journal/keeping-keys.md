@@ -62,4 +62,4 @@ An order that leaves after its stamp has been noted writes the time into its key
 
 - **A sweep skips the newer sealed files, and so may see a key's hidden older row.** If that key has expired and been used again, deleting it would take the new order's key. So each candidate is read again by its name.
 - **The first version never dropped a key on the simulation's engine.** A step was given up at its first miss of the cache, and tried again from the start at the next beat. It now goes on after each fetch, as a request does.
-- Epochs' tables stay for the keys that earlier releases have moved, and empty by themselves. Release 0.5.0 finds a key that was left in place, but never deletes it.
+- Epochs' tables stay for the keys that earlier releases have moved, and empty by themselves. Release 0.5.0 finds a key that was left in place, but never deletes it. On one real node I went from 0.5.0 to this build and back twice. Each release returned the orders of both releases' keys, and 0.5.0 refused the UUIDv7s that this build had dropped as expired.
