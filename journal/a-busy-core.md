@@ -5,7 +5,7 @@
 Three one-core nodes of release 0.5.0 held 12,000 to 15,000 `flash` orders a second. The goal was 20,000, and three quarters of the CPU for each order at 6,250.
 Latency gave out when the loops were little more than half busy, long before the CPU did. Earlier profiles blamed long ticks, collections, the compiler, and calls that joined the stored queue although their provider was healthy.
 
-**Both goals were missed.** This file says what was changed, what could be measured, and where to go on. [Batches](batches.md) have a file of their own.
+**Both goals were missed.** This file says what was changed, what could be measured, and where to go on. [Batches](batches.md) have a file of their own. [The next try](a-cold-core.md) took the rule for ticks back.
 
 ## What was changed
 
