@@ -81,3 +81,21 @@ The nodes opened 9,500 links while 191 empty founders looked for the one that ha
 | It returns empty | 30 | 3,004 | 1,369 | 20 | 13.0, 25 |
 
 While payment was down and no new orders came, it got about 650 calls a second. When it returned with a capacity of 2,000, it got 4,099 in the first second, and throttled 3,955 in all.
+
+## With machines and zones
+
+The script now puts eight nodes on each machine, and lets a zone lose power and return before it destroys that zone. **With 1,000 nodes it did not finish.** On aee5d3ac it filled its heap of 22 GB in the repair of the drained zone, and I stopped it,
+so its orders were never placed or judged. I did not look at what filled the heap. With 256 nodes, just before 6f5d88e1, it ran to its end and passed, in 8 minutes and a heap of 9 GB. The seconds are simulated.
+
+| Stage | 256 nodes, seconds | 1,000 nodes, seconds | Their changes of members | The directory's longest task, ms |
+|---|---|---|---|---|
+| The founders are placed by zone and machine | 7.5 | 21 | 2,554 | 52 |
+| A quarter of the nodes join | 16 | 26 | 3,028 | 18 |
+| A zone loses power, and every group has a leader again | 1.3 | 1.3 | 0 | 0 |
+| Every group has its stand-in | 4.3 | 16 | 1,501 | 448 |
+| The zone is awaited, and nothing moves | 120 | 120 | 0 | 9 |
+| The zone catches up | 5.3 | 17 | 3,002 | 9 |
+| The zone is destroyed, drained and repaired | 20 | Not finished | | |
+| It returns empty | 15 | Not reached | | |
+
+Stand-ins take three heartbeats, which are 5 s apart among 1,000 nodes. Choosing them all in one review also held the directory's loop for 448 ms of real time on a busy core, since each group's choice goes through every seat.
