@@ -116,3 +116,22 @@ The machines were 85% busy at 1,040 orders a second for each node, which is half
 
 **The second run** cut a zone off, and is void through two mistakes of mine. The machines had an old script, so they waited for a store that was gone, and `--disk-limit` was divided among each machine's nodes.
 It did show that all 193 groups had a stand-in within 6 s of the cut.
+
+**The third run** was of e1d504f8, with no backup, no archive and no old orders. The warehouse had 24 regions. Zone 0 was cut off from the 210th second to the 450th, and the load ended at the 600th.
+
+| Stage | Accept median and p99, ms | Its worst minute's p99 | Not placed | In doubt |
+|---|---|---|---|---|
+| Two minutes at 100,000 a second | 27 and 113 | 121 | 0 | 0 |
+| The first 10 s after the cut | 46 and 7,045 | | 11,913 | 0 |
+| The rest of the cut | 30 and 303 | 4,555 | 29,227 | 0 |
+| The return, and 150 s after it | 24 and 285 | 490 | 1,001 | 0 |
+
+So the fleet carried 100,000 orders a second without a zone, and placed all but 0.09% of them. **It missed the limits in every stage, and the run does not count:**
+
+- One of the load's twelve parts began 20 s late, so the table adds up the other eleven.
+- I gave the machines back while one part's `verify` was still checking. The other eleven found nothing broken, but there is no verdict on the whole.
+- Two of the warehouse's regions had a sick host and answered in seconds, which spoils the figures for settling.
+
+Before the cut the loops took 331 µs an order, and a quarter of the cores was idle. One machine's host withheld 59% of its cores, and two others led 185% of their share for it.
+While the zone was away each node had only one possible heir, and the machines led between 59% and 200% of the mean. The orders that were not placed belonged to three of the twelve ranges of customers.
+On the return, only 24 snapshots of about 60 MiB were fetched. The p99 was 1.5 to 5 s for 14 s, while the nodes opened some 5,000 links, and about 100 ms from 20 s on.
