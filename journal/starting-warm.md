@@ -54,3 +54,9 @@ The training has them for a quarter of its shoppers, which made the cache 104 MB
 ## A node's own training
 
 One node without a cache ran at 10 orders a second. It began its training five minutes after its start, had the cache about a minute later, and its slowest accept took 58 ms. `verify` passed. The image's training has still not run.
+
+## A cache that crashed on another processor
+
+One of twelve nodes died of an illegal instruction, 80 s after its start. Its cache had been made on a processor with AVX-512, which that machine lacked.
+JDK 25 also keeps the machine code between compiled and interpreted methods in the cache, and does not check that it fits. Only a method with many arguments used the missing registers, so the other nodes ran on, and no run on one machine could have shown it.
+A release would have crashed nodes at random on older processors. The launcher now turns that part off, both in the training and in the node. `AotCacheIT.aCacheHoldsNoMachineCode` trains a cache and requires it to be without any.

@@ -20,9 +20,7 @@ class AotCacheIT {
 
     @Test
     void aCacheThatIsDamagedOrForeignCostsOnlyTime() throws Exception {
-        Path built = Path.of(System.getProperty("larkspur.launcher"));
-        Path launcher = Files.copy(built, dir.resolve("larkspur"));
-        Files.createSymbolicLink(dir.resolve("lib"), built.resolveSibling("lib"));
+        Path launcher = copyOfTheBuild();
         Matcher named = CACHE.matcher(showSettings(launcher).err());
         assertThat(named.find()).isTrue();
 
@@ -33,9 +31,30 @@ class AotCacheIT {
         assertThat(run.err()).contains("larkspur.cached = true").doesNotContain("sharing");
     }
 
+    /** Code for the processor that made the cache would crash a node on an older one. */
+    @Test
+    void aCacheHoldsNoMachineCode() throws Exception {
+        Path launcher = copyOfTheBuild();
+        Run.of(Run.command().command(List.of(launcher.toString(), "train")), "").succeeded();
+
+        Run run = helpWith(launcher, "-XX:AOTMode=on -XX:+AOTAdapterCaching -Xlog:aot+codecache*=debug");
+
+        assertThat(run.out()).contains("AOT Code Cache is empty").doesNotContain("AOT code entries");
+    }
+
+    private Path copyOfTheBuild() throws IOException {
+        Path built = Path.of(System.getProperty("larkspur.launcher"));
+        Files.createSymbolicLink(dir.resolve("lib"), built.resolveSibling("lib"));
+        return Files.copy(built, dir.resolve("larkspur"));
+    }
+
     private static Run showSettings(Path launcher) throws IOException, InterruptedException {
+        return helpWith(launcher, "-XshowSettings:properties");
+    }
+
+    private static Run helpWith(Path launcher, String javaOptions) throws IOException, InterruptedException {
         ProcessBuilder command = Run.command().command(List.of(launcher.toString(), "node", "--help"));
-        command.environment().put("LARKSPUR_JAVA_OPTS", "-XshowSettings:properties");
+        command.environment().put("LARKSPUR_JAVA_OPTS", javaOptions);
         return Run.of(command, "").succeeded();
     }
 }
