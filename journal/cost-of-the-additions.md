@@ -78,6 +78,9 @@ Lone nodes, once warm. A node with neither a cache nor a rehearsal is 1. It comp
 So any rehearsal leaves slower code than real traffic does, and the cache keeps that for good. On a core of its own, with its compilers and a process that took a third of it, a node with the cache was 7% dearer than one without over two minutes at 2,100 orders a second.
 Those were two different cores, and single windows ranged from 0.99 to 1.16. It was ready after 11 s, and the other after 49. **The cache stays,** since an outage that is 38 s shorter is worth more than 3% to 7% of the loop.
 
+Two more such runs, with the cores swapped between them, compared the cache with and without its profiles on nodes that founded a cluster and then stood idle for 35 s. Without them the loop cost 0.96 and 0.97 times as much over 80 s,
+and the optimizing compiler took 28 s where it took 35 to 37. The node was ready as soon. A restart straight into a sale, which is what the profiles are for, was not timed.
+
 While the optimizing compiler got little CPU, nodes with the cache stayed 1.3 to 1.9 times as dear for a minute or more after the others were warm. Their compiler has a lower priority, and it had 6 to 11 s more to do. At equal priority they were still 1.3 times as dear for 20 s.
 
 | What did not help | The loop, against the usual cache's |
