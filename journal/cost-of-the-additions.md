@@ -15,9 +15,10 @@ Two clusters of one build then differ by under 1%, once they are warm. The drive
 |---|---|
 | The code that was added | 1.09 to 1.12 on a leader, and 1.04 to 1.13 on a node that leads nothing |
 | That, and code compiled from the profiles in the JVM's cache | 1.14 to 1.17 |
-| The compiler's thresholds, which the cache multiplied. [They have been mended](a-cold-core.md#the-compiler) | About 9% more |
+| [The compiler's thresholds](a-cold-core.md#the-compiler) as the fleets had them, which the cache multiplied | About 9% more |
 
 Multiplied, these come to about 1.25. That fits the fleets, but no fleet was profiled.
+The later builds in this entry all ran with `CompileThresholdScaling=0.1`. The launcher has since dropped it, because it slows a node that starts under load, and these runs were not repeated.
 
 ## The code
 
