@@ -40,9 +40,55 @@ It was neither the cores nor the design of sealing, but mostly the scale. I ran 
 
 I changed both at once, and don't know what each gains alone. The first of these runs already met the soak's conditions, restore included, since those did not look at purges. It now fails if one is late at the end of a day.
 
+## Separate machines
+
+`bench/aged/run fill` ages the folders of one machine, from a file of model orders and the time at which the week ends. Nothing else enters the files, so three nodes that were filled one by one had the same, and `verify` passed on a later sale.
+It leaves the count of accepted orders alone, since the replicas of a cluster that was killed have checkpointed that row at different entries.
+
+## Where a list's time goes
+
+@@CPU
+
+A profile of the full-sized shard put 32% of the node's CPU in lists, although there are only three for ten orders:
+
+| Share of the node's CPU | For |
+|---|---|
+| 10% | The kernel's cold reads, about seven a page, off the loop |
+| 9% | Asking for, reading, checking and unpacking blocks on the loop, mostly those that a reader had just unpacked |
+| 13% | Filters and indexes that are not in the CPU's cache, the merge of the runs, and decoding the orders |
+
+`RecentBlocks` hands the readers' blocks to the loop. In one profile each, lists fell from 24% to 20% of the loop's time. Whole sales did not show that above their noise: 535, 503 and 464 µs an order before, and 504, 424 and 475 after, not in alternation.
+The cold reads alone are more than the goal allows, so only fewer runs for a page can reach it.
+
+## Open files
+
+A sealed file that has not been read lately gives up its descriptor and mapping, once a node has 16,384. I first meant to close whole files, but those can be closed only while no read and no merge is under way, and opening one reads its index again.
+The bound therefore lies below that, in the file's handle. An open file's checksums and tickets stay in the heap until a seal finds it idle.
+
+## A rebuild held itself back
+
+A cold rebuild ran at 110 to 120 MiB a second, and I blamed the source's disk. Checking the next file while one is sent (check-the-next-sealed-file-ahead.patch, among the unfinished experiments) gave 27, 22 and 25 s against 22, 24 and 26, which is nothing.
+The reader's loop was awake for 47% of the time, on a core that it shared with its compilers and the writing thread. The pace falls from a share of 30%, so the copy was giving way to itself.
+A node whose groups log almost nothing now allows 30% more, and the reader makes one copy less of each chunk. In alternating runs 2,531 MiB took 16, 16 and 16 s, against 23, 22 and 21. The saved copy by itself was part of the first trial, and showed no gain.
+
+## The start
+
+A start seemed 2 to 3 s slower than on 0.5.0, with or without old orders. A lone node opens its stores 2.3 s after it was launched, and is ready 4.6 s later. Every start of a lone node is a cold start, which now waits until its witnesses have shown that no other copy runs.
+One of three nodes with 16 million orders was ready in 3.7 to 7.1 s, on one busy core. I changed nothing.
+
+## The tester's case of a week's indexes
+
+A model tester showed that a node of 0.5.0 with a week's indexes needed over 3 GiB. That script no longer ran, so I adapted a copy. It has the same six shards, 45 million orders in the files of 0.5.0, ten links to each oldest file, and limit of 3,072 MiB.
+
+- Its Java classes pass the new arguments of `SortedFile`, `Manifest` and its entries: an index cache, no cut, and the list of runs. They ask `SealedOrders` whether a model order is finished. Two classes that the case does not use are left out.
+- It stops only the node before it adds the orders, and not the simulators. A cold start now waits for them, and without them the node never became ready.
+- It prints the files' size, and keeps the node's log.
+
+**It passes.** With 108 files of 66 GiB, the node held 1,016 MiB that the system can't take back.
+
 ## Where to go on
 
 1. Run `bench/aged/run soak D` for more days, and with larger cuts on more cores.
-2. Measure `sale` at 6,250 orders a second on three pinned nodes with three full shards, in a memory limit of 4 GiB. No node has been run in a container's limit yet.
-3. Run `measure D backup restore`, which has never been run to its end, with `-Dlarkspur.cutBytes` scaled to the load. Time an export on twelve nodes.
-4. Let [a restore](incremental-bases.md#what-is-left) open before its sealed files are back.
+2. Measure `sale` at 6,250 orders a second on three pinned nodes with three full shards, in a memory limit of 4 GiB. No node has been run in such a limit yet.
+3. Make a page read fewer runs, as by merging each four hourly ones. That costs a further write of each order.
+4. Run `measure D backup` through a gathering, and `restore_early` at the full size. Time an export on twelve nodes.

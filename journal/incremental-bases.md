@@ -33,6 +33,20 @@ The price is that most orders are uploaded twice: in their hourly run, and again
 
 A file of which both copies are damaged is now missing from every base that shares it, where each day's base had its own. The check that reads 4 MB a minute finds that within about two days, and a full base follows.
 
+## What was measured
+
+A shard with 1.7 million orders took 240,000 more in eight minutes, with a base each minute and its cuts scaled alike. The eight bases stored 62 MiB in each copy, for 44 MiB of new rows. There were only nine cuts, since a cut waits for a checkpoint, so no day was gathered.
+A gathering would add about 35 MiB, which makes 2.2 times the new rows, against a goal of 2.
+
+### Calls to the store
+
+On twelve machines, 192 shards without any orders kept their store at six cores. There were two causes, which `BackupTrafficTest` counts on 24 simulated nodes with 48 shards:
+
+| Calls for each shard | Before | After | Cause |
+|---|---|---|---|
+| A minute at rest | 312 | 20 | The row that marks a shipped segment woke the dormant shard, which then saved its clock, which was shipped and marked again. Entries of only clocks and marks now call for no mark |
+| The first half minute or so | 555 | 207 | That, and every node read the folder of every group. With over 24 groups the nodes now take the first group's word for a minute, and ask more seldom as they wait |
+
 ## What is left
 
-A restore can now [open before its sealed files are back](opening-early.md).
+Hourly files could stay out of the backup if a restore replayed the log faster. A restore can now [open before its sealed files are back](opening-early.md).

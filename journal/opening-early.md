@@ -48,11 +48,26 @@ A lazy replica that was elected would also answer 503 for orders that its peers 
 
 A part of which both copies are damaged is found only after the cluster has opened, when going back to an older base costs a second restore. A small cluster gains nothing for that.
 
+## What was measured
+
+One node had one shard of 16 million orders, which is 2.5 GB, and a backup in a folder. The machine was shared and busy.
+
+| | Whole | Early |
+|---|---|---|
+| `restore` on one core, three alternating runs | 25.7, 21.4 and 27.2 s | 4.0, 4.6 and 4.1 s |
+| Bytes that it copied | 2,529 MiB | 4 MiB |
+
+In one run from end to end, while the machine had four times as many runnable threads as cores, the node was killed beside 1,000 orders a second. The shard opened 46 s after the restore began, with 927 lost orders brought back, and the files were all back 8 s later.
+The keys had arrived before recovery needed them, so no order was left undecided, and only the simulation has seen that happen. The sale that began at the opening had an accept p99 of 6.8 s. I can't say how much of that was the fetching and how much the machine.
+
 ## How it is checked
 
-`EarlyRestoreTest` keeps all files away, and meanwhile places orders, repeats keys, replays, splits, loses a disk, restarts and restores again. Seeds of 1,066 billion restore early among all other faults, and withhold nine files in ten for up to a minute.
+`EarlyRestoreTest` keeps all files away, and meanwhile places orders, repeats keys, replays, splits, loses a disk, restarts and restores again. Seeds of 1,066 billion restore early among all other faults, and withhold nine files in ten for up to a minute. Of 430, none failed.
 
 ## What is left
 
+- Nobody has restored a full-sized shard, twelve nodes, or from a bucket with this option. The log's replay is now most of the time, and its 30 MB a second is an older figure.
+- The accepts' latency while files are fetched needs a quiet machine.
+- No test returns a refund of an order whose file is absent.
 - A node that can't read the backup keeps its files absent although a peer may have them by now. Emptying its folder mends that.
 - After `--before`, or with a new store, nothing is backed up until the files are back and have been uploaded again.

@@ -145,7 +145,6 @@ It is no bug: the version stays hidden, an erasure or the next delete takes it, 
 ## What is left
 
 - **Orders leave for the archive with their run, but each still costs a delete.** [That entry](archiving-sealed-orders.md#the-bytes-of-a-whole-life) has the bytes.
-- **Open files have no bound but the history that a node leads.** A file that no read has used between two seals is closed, but a list of a customer with few orders asks every run. That is about 2,500 descriptors and mappings for a week at the normal load.
-  Without an archive it reaches Linux's older default of 65,530 mappings after about half a year, at 2 TB a node. The cure is a cache of open files, and gathering old days into months.
+- **A list of a customer with few orders asks every run,** so without an archive it gets slower by the day. The cure is to gather old days into months. [Open files have a bound](aged-clusters.md#open-files).
 - **A new leader opens its sealed files on demand,** off the loop. Lists wait for that, as do orders whose keys are not UUIDv7s. Nobody has timed it on a slow disk.
 - **Late changes widen the span of time of hourly files,** so the read of one old order may look into each of today's runs in which its customer has orders. A gathering puts them into a run of their own.
