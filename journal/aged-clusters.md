@@ -24,8 +24,6 @@ One node with one shard of 76 million orders took 309 s to make on three busy co
 | The soak run, for ten days, beside two builds on three cores | `verify` passed on 87,206 orders, through five kills of which two lost a disk. Purges were late, and archiving gave way for good, so the rows grew from 27 to 48 MB and the run failed before its restore. Archiving no longer gives way once it is late |
 | The soak run again, on cores that were as busy | It was falling behind in the same way, and was stopped after five days |
 
-Lists read one block from each run, and each miss made a trip to the readers and began the list again. That is my guess at why an order costs 47% more than on a small store. It was not profiled, and the figures are from before lists fetched their blocks in one trip.
-
 ## Why the soak run fell behind
 
 It was neither the cores nor the design of sealing, but mostly the scale. I ran it alone on three cores, once keys expired in place, and watched the threads.
@@ -47,7 +45,9 @@ It leaves the count of accepted orders alone, since the replicas of a cluster th
 
 ## Where a list's time goes
 
-@@CPU
+Two nodes took turns on one core, at 1,000 orders a second. With 76 million orders an order cost 497, 422 and 414 µs, and with a million 352, 345 and 366. That is 20% more by the medians, where the first runs had 47% and the goal is 10%.
+The loop's part was the same in both, 285 to 293 µs against 269 to 306. The large store was cold at first and grew warmer, which a node with 4 GiB would not, so the first pair's 41% may be nearer the truth there.
+The sales that came straight after the starts are left out: they cost 1,088 and 1,307 µs, with the lists' p99 at 3.2 and 1.0 s, while the JVMs compiled.
 
 A profile of the full-sized shard put 32% of the node's CPU in lists, although there are only three for ten orders:
 

@@ -62,7 +62,7 @@ The keys had arrived before recovery needed them, so no order was left undecided
 
 ## How it is checked
 
-`EarlyRestoreTest` keeps all files away, and meanwhile places orders, repeats keys, replays, splits, loses a disk, restarts and restores again. Seeds of 1,066 billion restore early among all other faults, and withhold nine files in ten for up to a minute. Of 430, none failed.
+`EarlyRestoreTest` keeps all files away, and meanwhile places orders, repeats keys, replays, splits, loses a disk, restarts and restores again. Its case of the stuck order fails without the walk of the unsealed orders. Seeds of 1,066 billion restore early among all other faults, and withhold nine files in ten for up to a minute. Of 430, none failed.
 
 ## What is left
 

@@ -86,7 +86,6 @@ def reads(cluster: Cluster, rate: int, seconds: int) -> Figures:
     return {
         "an_order": round(by_orders["reads", "reads"] / orders, 3),
         "a_page": round(by_lists["reads", "reads"] / 1000, 1),
-        "a_page_on_the_loop": round(by_lists["loop", "reads"] / 1000, 1),
         "loop_kib_from_disk": (by_orders + by_lists)["loop", "from_disk"] >> 10,
     }
 
