@@ -67,12 +67,15 @@ The simulators and the load shared the other two, and the machine's disk was sha
 | Pace | Waiting | Timeouts a second in the sale | Accept p99 in the median second | In the worst second | In the worst minute |
 |---|---|---|---|---|---|
 | Up to 1,000 a second for each shard | 300,000 | 4,027 | 59 ms | 171 ms | Not kept |
+| The same | 597,000 | Not kept | 105 ms | 236 ms | 172 ms |
 | Until the loop is busy for 72% of its time, as for a backlog | 300,000 | 2,174 | 31 ms | 134 ms | 48 ms |
 | **Until 55%** | 996,000 | 1,467 | 26 ms | 375 ms | 272 ms |
 | The same | 600,000 | Not kept | 26 ms | 60 ms | 36 ms, with reads and lists at 42 ms |
+| The same, on a later build | 996,000 | Not kept | 25 ms | 51 ms | 35 ms, with reads at 72 ms and lists at 71 ms |
 
-The third run broke the limits in two bursts of six seconds, in which even the median accept took 200 ms. Their cause was not found. The machine's disk was under pressure in those minutes, and the fourth run, which sampled each thread, had no such burst.
-That third run passed `verify` for 1,176,000 orders, and its last timeout came 326 s late.
+The first run at 55% broke the limits in two bursts of six seconds, in which even the median accept took 200 ms. Their cause was not found. The machine's disk was under pressure in those minutes, and the two later runs, which sampled each thread, had no such burst.
+That first run passed `verify` for 1,176,000 orders, and its last timeout came 326 s late. The others were not verified.
+The last run's reads were over their limit of 50 ms. A load's own first seconds have slow reads, but that run's series was not kept, so the timeouts are not cleared of it.
 
 A fixed bound can't be right, since a node may lead one shard or twenty. So `SparePace` feels for the node's spare time, as the backlog's drain does. Two more things were wrong:
 
