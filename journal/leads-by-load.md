@@ -48,3 +48,6 @@ Customers are hashed, so a real hot shard is mostly one hot customer, such as a 
 
 On real processes, three nodes that stood still for 78% of the time took 600 orders a second, 58% of them on one shard. It was split, no order was turned away, and `verify` passed. The load lagged, so that run shows no gain.
 It did show a node handing a shard that was catching up, and so looked hot, to an heir that was full. The heir must now be the less busy.
+
+At the full rate, on nodes that stayed busy, the first rule split six shards into 43. Each split halves the other shards too, so the hot one's pieces stayed seven times as hot as they. A shard must now also have more than one node's equal part of all requests,
+since moving leads can even out anything smaller. By that sum the same sale ends at seven shards. Only a unit test has checked it.

@@ -47,7 +47,11 @@ final class HotShards {
             shardCount = shards.count();
             readings.clear();
         }
+        // Moving leads can even out a smaller shard. And its heat would never end, since splits halve the others too.
+        double partOfANode =
+                readings.values().stream().mapToDouble(Reading::perSecond).sum() / nodes;
         return readings.entrySet().stream()
+                .filter(each -> each.getValue().perSecond > partOfANode)
                 .filter(each -> each.getKey() < shards.count()
                         && each.getValue().atNanos - each.getValue().hotSince >= PATIENCE.toNanos())
                 .mapToInt(each -> shards.rangeOf(each.getKey()).nextChild() + 1)

@@ -44,6 +44,14 @@ class HotShardsTest {
     }
 
     @Test
+    void aShardWithLessThanOneNodesPartOfTheRequestsIsLeftToMovingLeads() {
+        nodes = 2;
+        assertThat(after(60, 4000, 4000)).isEmpty();
+        nodes = 3;
+        assertThat(after(1, 4000, 4000)).hasValue(11);
+    }
+
+    @Test
     void aLeaderThatCopesSplitsNothing() {
         busyShare = 0.6f;
         assertThat(after(60, 5000, 5000)).isEmpty();
