@@ -12,7 +12,7 @@ A model tester played all 171 cases of the earlier finds on real processes, agai
 Each case ran once, and so did each copy. K76 ran five times, partly at once, and passed each time. No control ran.
 Two to eight cases shared three to nine cores, which were often over 90% busy. A pass is the script's own verdict, and most were not checked for whether their trigger still acts.
 
-The copies are in `experiments/finds/`. Where a row names none, it is the original with `closing/adapted.patch`.
+The copies were in `experiments/finds/` (at commit 185d7e7a). Where a row names none, it is the original with `closing/adapted.patch`.
 
 ## Known issues
 

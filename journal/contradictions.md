@@ -1,6 +1,6 @@
 # Where the manual contradicted itself
 
-A model reader listed 19 places in the manual of 0.4.0, which were settled by reading the code and its tests. A model tester then ran most of them on real processes, with [these scripts](../experiments/finds/contradictions/REPORT.md).
+A model reader listed 19 places in the manual of 0.4.0, which were settled by reading the code and its tests. A model tester then ran most of them on real processes, as [the report](../experiments/finds/contradictions/REPORT.md) tells.
 
 | No. | Subject | What became of it | Run by |
 |---|---|---|---|

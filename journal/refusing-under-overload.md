@@ -30,7 +30,7 @@ Each row is one run. `verify` passed in the two with refusals.
 | One, on a machine that was a third slower by then | 3,101 | 116,717 | 157,169 | 41 s | 45 s |
 
 So refusals took much from orders. Last tries also counted as returning shoppers, and went ahead of newcomers, who were then all turned away and came back too. They no longer do.
-With that change and one refusal for each order, `experiments/finds/load/cost_of_refusals.sh` offered 9,000 a second to one cluster on a shared core, with the old client and the new in turn:
+With that change and one refusal for each order, `experiments/finds/load/cost_of_refusals.sh` (at commit 185d7e7a) offered 9,000 a second to one cluster on a shared core, with the old client and the new in turn:
 
 | Of 225,000 orders, in two runs each | Accepted | Refused | Undecided |
 |---|---|---|---|

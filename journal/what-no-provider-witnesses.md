@@ -1,7 +1,7 @@
 # What no provider witnesses
 
 A restored shard has its backup and the providers' lists of calls. Two histories that agree in both look the same to it, so one answer must serve for both. This entry applies that test to three wrong answers (K20 to K22).
-`experiments/finds/unwitnessed/answers_after_a_restore.py` shows K21 and K22 on release 0.4.0, and neither on this build. K20 is still open.
+`experiments/finds/unwitnessed/answers_after_a_restore.py` (at commit 185d7e7a) shows K21 and K22 on release 0.4.0, and neither on this build. K20 is still open.
 
 ## A stuck order reads `pending` (K20)
 

@@ -70,7 +70,7 @@ Both orders came back with `charge: failed`, stayed out of the bulk replay, and 
 - Stop nodes in every order and at every spacing with a sound store, and look for a false exit code 75. With the store down, look for a stop in which no node gives it.
 - Step all nodes' clocks with libfaketime, restart them with one or both providers down, and use `restore --before`.
 
-**Tried** by a model that wrote none of it, on three real nodes with folders, by `experiments/finds/two-copies/one_bad_copy.py`. Nothing was lost.
+**Tried** by a model that wrote none of it, on three real nodes with folders, by `experiments/finds/two-copies/one_bad_copy.py` (at commit 185d7e7a). Nothing was lost.
 
 | Step | Result |
 |---|---|
@@ -106,7 +106,7 @@ Not run: clock steps, a partial recovery, a cut network, and a customer with ten
 
 Poll `GET /v1/health` each second beside a sale, and look for `"status": "ok"` while any order, refund or note is not moving, or for a finding in a healthy cluster. Try faults with `match` or a small `share`, one region only, one node's network to a provider, an adapter that answers 200 with well-formed nonsense, a proxy that answers 404, a leader change in the middle of a fault, a split, a restore, a hung disk, and a backup or archive store that hangs without failing. Compare `/metrics` of all nodes with the report. Renew a provider's certificate without closing connections. Run `larkspur status --check` beside nodes of 0.5.0.
 
-**Tried** by a model that wrote none of it, on three real nodes at 9d097223 beside five orders a second, by `experiments/finds/health/all_clear.py`. It found no lasting false all-clear.
+**Tried** by a model that wrote none of it, on three real nodes at 9d097223 beside five orders a second, by `experiments/finds/health/all_clear.py` (at commit 185d7e7a). It found no lasting false all-clear.
 
 | Fault | The first finding |
 |---|---|

@@ -20,6 +20,6 @@ Scouts began only once an order had got stuck. So bad orders that filled the all
 
 **Fix.** The pauses now begin with the first call that fails on a short disk. That alone failed four older tests: by the time that orders got stuck the pause had grown, and the earlier scouts were still being retried, so none came when it used to. The pauses therefore start over at the first stuck order.
 
-**Test.** `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` was an expected failure. On real processes, in `experiments/finds/outages/bad_orders_take_the_room.py`, 449 sound orders were still held up after two minutes before. Now all have gone on within 47 s.
+**Test.** `FullDiskTest.badOrdersThatTakeAllTheRoomHoldUpNoOtherWithoutAHealthCheck` was an expected failure. On real processes, in `experiments/finds/outages/bad_orders_take_the_room.py` (at commit 185d7e7a), 449 sound orders were still held up after two minutes before. Now all have gone on within 47 s.
 
 **Cost.** By the code, each shard sends about five more orders to get stuck in the first 15 minutes of an outage on a short disk. Sound orders still wait for the next scout, which is 30 s or as long as the failures have lasted, and then go one at a time.

@@ -23,7 +23,7 @@ When the step is back, the count goes on from where it stood. This needs cluster
 | Have the step report each order's round | A write for each waiting order and round |
 | Ask whether the step's group has a leader | A leader whose group has no fence makes no calls either |
 
-**Tests.** `CostOfAnOutageTest.theAttemptStandsStillWhileItsStepHasNoNodes` and `noProviderIsBlamedWhileTheStepHasNoNodes`. On real processes, `experiments/finds/money/holds.py leaderless`.
+**Tests.** `CostOfAnOutageTest.theAttemptStandsStillWhileItsStepHasNoNodes` and `noProviderIsBlamedWhileTheStepHasNoNodes`. On real processes, `experiments/finds/money/holds.py leaderless` (at commit 185d7e7a).
 
 **What went wrong.** The simulation passed and the script still failed. A call that failed in its store's first second left the time of hearing at 0, which stands for a step of 0.4.0.
 

@@ -9,7 +9,7 @@ With nginx's default of 128 streams, the client has at most 8,192 requests open,
 
 **Fix.** The configuration keeps that default, and has three workers. It also passes `Fencing-Token` on, which it had stripped. No other configuration in the repository strips it. The deployment guide names all three points.
 
-**On real processes.** `experiments/finds/load/stall_behind_nginx.sh` freezes three warm one-core nodes for a second, in a sale of 35 s. Each row is one run, of 78,125 orders at 2,500 a second unless it says otherwise.
+**On real processes.** `experiments/finds/load/stall_behind_nginx.sh` (at commit 185d7e7a) freezes three warm one-core nodes for a second, in a sale of 35 s. Each row is one run, of 78,125 orders at 2,500 a second unless it says otherwise.
 
 | Streams | Workers | Other change | Undecided | Recovered under load |
 |---|---|---|---|---|

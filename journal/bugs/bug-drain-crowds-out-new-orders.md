@@ -15,7 +15,7 @@ The twelve machines are gone, so it is an inference that their undecided orders 
 
 **Test.** `CatchUpTest.aBacklogDoesNotOverloadASmallNodeThatCanJustCarryItsSale` failed before.
 
-**On real processes**, with one run of each build:
+**On real processes**, with one run of each build. The script is at commit 185d7e7a:
 
 ```sh
 WORST=0.55 WORST_NODES=3 experiments/finds/load/small_machines.py outage:40:20 withheld:30:10 --warm 45 --rate 6250 --shards 6 \

@@ -10,6 +10,6 @@ Where a repeat was cancelled as a `duplicate`, a restore showed it cancelled wit
 **Fix.** From cluster version 5, `PaymentAuthorized` takes the digest, the total and the currency to stock, and recovery gives them to a reservation too. The total must go with the digest, since a lost order comes back from the first call that has one.
 A duplicate's note has `-duplicate` in its key. A new word for `reason` would have done too, but every reader of notes would have had to learn it.
 
-**Tests.** `DuplicatesTest.aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor` and `aDuplicateKeepsItsReasonThroughARestore`. On real processes, `experiments/finds/last-guard/unpaid_key.py`.
+**Tests.** `DuplicatesTest.aDroppedKeyShipsOnceThoughItsFirstOrderWasNeverPaidFor` and `aDuplicateKeepsItsReasonThroughARestore`. On real processes, `experiments/finds/last-guard/unpaid_key.py` (at commit 185d7e7a).
 
 **Cost.** By their fields, every reservation is about 80 bytes longer, and 20 in the log. The warehouse learns each order's total, and its adapter takes one more lock. A reservation from before version 5 guards only its own order.

@@ -28,7 +28,7 @@ and has no violation in 4,078,532 states without it. I wrote it after the code. 
 
 The accounts are votes of logs without entries, as epochs are, and the messages only gain fields. Release 0.4.0 passes over both and counts as a sound disk, so at first neither waited for cluster version 5. [That was a bug](bug-second-upgrade-is-held.md), and both now do. Fix 1 had [missed a split's division](bug-copy-within-a-division-denies-orders.md).
 
-**Tests.** `SilentWitnessTest`, and in `IdentityTest` `aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` and `twoOldFolders…`. On real processes, `silent_witness.py` and `folders_of_different_starts.py` in `experiments/finds/old-folders/`.
+**Tests.** `SilentWitnessTest`, and in `IdentityTest` `aTrioDoesNotServeFromFoldersThatLieUnderItsMountPoints` and `twoOldFolders…`. On real processes, `silent_witness.py` and `folders_of_different_starts.py` in `experiments/finds/old-folders/` (at commit 185d7e7a).
 
 **Cost.** After most of a shard's nodes have restarted together, its exports and reads of unknown orders answer 503 for as long as a provider or the backup's store stays down. Each start of a replica costs four more messages and three small records.
 Copies that were taken node by node, with restarts between them, must now each be marked.

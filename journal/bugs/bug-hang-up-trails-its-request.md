@@ -29,4 +29,4 @@ through nginx rose from 42 to 62 ms, and that of other plain-text callers on loo
 ## Behind a proxy, in 0.5.0
 
 No node can take the honest retry and drop the held one, but it can [turn both back](../refusals-that-stand.md) (K8). `LateRequestTest.aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal` and the tester's script now pass.
-In `experiments/finds/refusals/refusals_stand.py`, 500 late tries made no order after a killed node, a restart of all nodes or a split, and all 600 new keys were accepted at their first try.
+In `experiments/finds/refusals/refusals_stand.py` (at commit 185d7e7a), 500 late tries made no order after a killed node, a restart of all nodes or a split, and all 600 new keys were accepted at their first try.

@@ -8,7 +8,7 @@ K53. A model noted it when it wrote [the withdrawal of calls](../withdrawing-a-c
 
 **Fix.** A reservation is withdrawn though it is in doubt. Stock parks it, as it does at the end of a budget, and the `release` closes its key once the warehouse is back. The void does not wait for that. A request that is in flight still runs to its time-out.
 
-**Tests.** `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` and `aReservationThatIsWithdrawnInDoubtIsReleased`. On real processes, `experiments/finds/money/holds.py hang`.
+**Tests.** `CostOfAnOutageTest.aCancelledOrdersHoldIsVoidedWhileItsReservationHangs` and `aReservationThatIsWithdrawnInDoubtIsReleased`. On real processes, `experiments/finds/money/holds.py hang` (at commit 185d7e7a).
 
 **Cost.** None.
 

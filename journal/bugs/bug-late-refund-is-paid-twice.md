@@ -18,7 +18,7 @@ The claim comes after the connection and a successful read, so an outage uses no
 **What the tests found.** A 401 to a refund made the adapter answer 500. The JDK drops that answer's body in streaming mode, and Stripe's library threw on the empty text.
 By the code, a 400 to a repeat also read as `not_refunded` although the first request might just have paid. The refunds are now listed first.
 
-**Tests.** `StripeAdapterTest.aRefundThatStripeHoldsUpIsSentAgainOnlyIfTheChargeCannotPayItTwice`, `aRefundThatRelease040LeftInDoubtIsNotSentAgain` and `aSmallRefundThatStripeTurnedAwayIsSentAgain`. On real processes, `experiments/finds/money/refunds.py late`.
+**Tests.** `StripeAdapterTest.aRefundThatStripeHoldsUpIsSentAgainOnlyIfTheChargeCannotPayItTwice`, `aRefundThatRelease040LeftInDoubtIsNotSentAgain` and `aSmallRefundThatStripeTurnedAwayIsSentAgain`. On real processes, `experiments/finds/money/refunds.py late` (at commit 185d7e7a).
 
 **Cost.** One more commit for a small refund. If its request is truly lost, gets a 5xx and never executes, or its process dies just after the claim, the refund reads `pending` and is parked for an operator. That is far likelier than the double payment was,
 but it is told, and it moves no money. `aRefundIsPaidOnceIfStripeExecutesItsFirstRequestADayLate` demands both halves, so it stays an expected failure, now for the other half.

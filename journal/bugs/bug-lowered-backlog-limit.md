@@ -42,7 +42,7 @@ and so flagged the first right one. It now goes by the limit that is set.
 `settings` answered as soon as the directory had the new limit, while idle shards still had allowance (K46). It now answers only once every shard has heard of the limit, and either their shares in force add up to no more or none has room.
 After 5 s it answers 503, and the request can be repeated. Having each shard hold its orders until then would have let one that is down close the shop.
 
-**Test.** `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce`. On real processes, in `experiments/finds/refusals/lowered_limit.py`, release 0.4.0 accepted 83 of 300 orders after the answer, and this accepts none.
+**Test.** `BacklogLimitTest.aLimitThatIsLoweredToTheBacklogHoldsAtOnce`. On real processes, in `experiments/finds/refusals/lowered_limit.py` (at commit 185d7e7a), release 0.4.0 accepted 83 of 300 orders after the answer, and this accepts none.
 
 **Cost.** While a shard is down, a lower or unchanged limit is stored but not confirmed. The same can happen while a backlog that is past the new limit drains.
 
@@ -59,7 +59,7 @@ A model tester lowered the limit from 12,000 to 2,400 on real processes, with 12
 
 **Fix.** A shard that owes, and has asked every other in vain, gives up its twentieth too. One that is down gives no answer, so it still can't close the shop. Room that is about to be handed back takes no orders.
 
-**Tests.** `BacklogLimitTest.aLimitFarUnderOneCustomersBacklogIsConfirmedAndHolds` and `noOrderIsAcceptedWhileAnEvenBacklogDrainsTowardsALowerLimit`, and `experiments/finds/late-tries/limit_in_an_outage.py`.
+**Tests.** `BacklogLimitTest.aLimitFarUnderOneCustomersBacklogIsConfirmedAndHolds` and `noOrderIsAcceptedWhileAnEvenBacklogDrainsTowardsALowerLimit`, and `experiments/finds/late-tries/limit_in_an_outage.py` (at commit 185d7e7a).
 
 ### Uneven drains
 

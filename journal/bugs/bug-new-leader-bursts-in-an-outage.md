@@ -19,7 +19,7 @@ No shard records an outage of captures or undos alone, so a new leader still sen
 **Fix.** A leader that finds such calls queued, and whose gate has had no verdict of that operation in the last second, sends ten first attempts and ten retries a second until one is answered (`InheritedBacklog`). It stops that after 64 first attempts, so that bad orders can't hold others up for long.
 The first version paced 32 calls of any kind, and still sent 1,052. Retries go first and used them up, while the gate finds an outage only by first attempts.
 
-**Test.** `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown` was an expected failure. On real processes, `experiments/finds/outages/new_leader_sends_captures.py` counted 550 captures around a restart before, and 88 now. All were charged 43 s and 37 s after payment's return, in one run each.
+**Test.** `CostOfAnOutageTest.aNewLeaderDoesNotSendItsCapturesAtAProviderThatIsDown` was an expected failure. On real processes, `experiments/finds/outages/new_leader_sends_captures.py` (at commit 185d7e7a) counted 550 captures around a restart before, and 88 now. All were charged 43 s and 37 s after payment's return, in one run each.
 
 **Cost.** After a restart, queued captures wait for one answer of a healthy provider.
 

@@ -23,7 +23,7 @@ A node that starts is also not ready while a group that it leads is being compar
 | 2 | Intake kept asking the step's former leader, since the new one had a lower term | The presumed leader's own word replaces the guess |
 | 1 | A stream stood still after the recovery, in a run with late packets. By the code, a late receipt of the dead step raises a mark that the step has forgotten | A receipt names its timeline |
 
-**Tests.** `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` and `OldStepTest`. On real processes, `experiments/finds/old-folders/one_step_goes_back.py`. The late receipt has no test of its own.
+**Tests.** `RecoveryTest.anOrderThatIsAcceptedWhileOneServiceIsRolledBackOutlastsTheRemedy` and `OldStepTest`. On real processes, `experiments/finds/old-folders/one_step_goes_back.py` (at commit 185d7e7a). The late receipt has no test of its own.
 
 **Cost.** Such a recovery reads all orders on intake's nodes once. An order whose payment token only the lost folders had reads `stuck` and uncharged, and its dead letter says to cancel it. An added service misses the old step's events that it had not taken.
 

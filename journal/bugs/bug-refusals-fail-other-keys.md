@@ -9,7 +9,7 @@
 
 **Fix.** A shard [lists the refused keys themselves](../refusals-that-stand.md), and a replay or dismissal with a key is sent on.
 
-**On real processes.** `experiments/finds/refusals/healthy_requests.py` sends orders, refunds, shipments and replays without tokens to three nodes. These are the 503s of one run of each:
+**On real processes.** `experiments/finds/refusals/healthy_requests.py` (at commit 185d7e7a) sends orders, refunds, shipments and replays without tokens to three nodes. These are the 503s of one run of each:
 
 | Phase | 0.4.0 | With the list | With both fixes |
 |---|---|---|---|
@@ -24,6 +24,6 @@
 - The node now gives a replay or dismissal a random key of its own. It costs what a caller's key costs: two rows, and a record of any refusal.
 - An erasure's first step both checked and erased, so a second copy could meet a newer order and deny what the first had done. From cluster version 5 a step that checks erases nothing, and every step can be sent again. That costs one more round trip to the leader.
 
-The tests are `noReplayWithoutAKeyFailsInASplit`, `everyDismissalWithoutAKeyGetsADecisionInASplit` and `noErasureFailsInASplit`. `experiments/finds/refusals/without_a_key.py` sends all three to real processes.
+The tests are `noReplayWithoutAKeyFailsInASplit`, `everyDismissalWithoutAKeyGetsADecisionInASplit` and `noErasureFailsInASplit`. `experiments/finds/refusals/without_a_key.py` (at commit 185d7e7a) sends all three to real processes.
 
 **The late 503 (K52)** came in the outside check's `lending` scenario, which refuses many orders, as a node took its shard back. That fits the first cause, though its record was not examined again. One run of that scenario with the fix held every limit.

@@ -19,7 +19,7 @@ The nodes store no cursor. Telling an order twice does nothing, so a node begins
 | A cursor in each shard | A new stored format, to be divided in splits, and a request a minute from every shard |
 | A new status, `returned` | Clients of 0.4.0 don't know it, and `failed` already means that the money has not gone back |
 
-**Tests.** `StripeAdapterTest.aRefundThatTheBankSendsBackNoLongerReadsAsRefunded`, `refundsThatComeBackAreListedOnceThoughASearchBreaksOff`, and `ReturnedRefundTest`. On real processes, `experiments/finds/money/refunds.py returned`.
+**Tests.** `StripeAdapterTest.aRefundThatTheBankSendsBackNoLongerReadsAsRefunded`, `refundsThatComeBackAreListedOnceThoughASearchBreaksOff`, and `ReturnedRefundTest`. On real processes, `experiments/finds/money/refunds.py returned` (at commit 185d7e7a).
 
 **Cost.** One read of Stripe a minute, and each hour one read of every order whose refund ever came back. It needs cluster version 5, and a Stripe key that may read events.
 

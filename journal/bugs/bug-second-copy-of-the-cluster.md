@@ -9,7 +9,7 @@
 **Fix.** `RegionFence` reads the region's fence, which changes nothing there, and closes the group if it finds a later one. It does so after 30 s without a call to that region. Before a booking or a capture it does so after 3 s without a call to the *other* provider.
 Those calls wait for the answer for at most half a second, and not at all if the last look failed.
 
-**Tests.** `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled` and `anIdleClusterThatItsTwinHasShutOutStopsDenyingTheTwinsOrders`. The second is `experiments/finds/old-folders/idle_copy_is_shut_out.py` on real processes.
+**Tests.** `BeyondARestoreTest.theClusterBooksNothingThatItsTwinHasCancelled` and `anIdleClusterThatItsTwinHasShutOutStopsDenyingTheTwinsOrders`. The second is `experiments/finds/old-folders/idle_copy_is_shut_out.py` (at commit 185d7e7a) on real processes.
 
 **Cost.** An idle group makes one `GET /v1/fences` for each region every 30 s, which is 1.6 a second for 24 shards. A busy one makes none. Each booking and capture compares two times.
 

@@ -24,4 +24,4 @@ The mark was `unvouched`, and is now `vouched`. Had the first only waited, a lea
 **Cost.** Until the version is raised, a majority of old folders starts as it did under 0.4.0, though it still gives no 404 before the witnesses have answered. A copy from before the rise counts as sound until it gets a later map.
 Below version 5, 404s and exports also answer 503 after a mere change of leader, for as long as the backup's store is down.
 
-**Tests.** `ClusterVersionTest.nodesRememberEachOthersStartsOnlyFromVersion5`. On real processes, `second_upgrade_is_held.py` and `cold_start_without_the_store.py --upgraded` in `experiments/finds/old-folders/`. No test checks that the last three fields are left out.
+**Tests.** `ClusterVersionTest.nodesRememberEachOthersStartsOnlyFromVersion5`. On real processes, `second_upgrade_is_held.py` and `cold_start_without_the_store.py --upgraded` in `experiments/finds/old-folders/` (at commit 185d7e7a). No test checks that the last three fields are left out.

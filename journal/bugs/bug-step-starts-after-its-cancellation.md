@@ -18,7 +18,7 @@
 
 Seed 25065 of that test showed one more leftover. A rejection dropped the cancellation that payment had parked, so it was never passed on. It now is.
 
-**Test.** `CostOfAnOutageTest.aStepThatHasHeardOfACancellationIsNotStartedLater`. On real processes, `experiments/finds/money/booked_after_cancel_and_erasure.py`.
+**Test.** `CostOfAnOutageTest.aStepThatHasHeardOfACancellationIsNotStartedLater`. On real processes, `experiments/finds/money/booked_after_cancel_and_erasure.py` (at commit 185d7e7a).
 
 **Cost.** Every order costs stock and shipping one more read, of a table that is nearly empty. It was not measured. A cancellation writes two small rows in each. They go when it is over, or after 30 days if intake's word came over a retry budget behind the other. They name only the order and its customer.
 A step that gets the start before intake's word, or whose handler first threw on that word, still makes its call, and undoes it.

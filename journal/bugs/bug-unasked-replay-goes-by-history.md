@@ -17,7 +17,7 @@ An order with the mark, or whose capture has ever failed, waits for an operator.
 | Drop the token when a replay was lost | An ordinary replay could then not pay for the order |
 
 **Tests.** `UnseenLettersTest.anOperatorsReplayOfAnotherLetterDoesNotUseUpTheOneThatNeedsNoOperator` and `RecoveredChangesTest.theOldCardIsNotChargedUnaskedAfterALostReplay`. The seed passes at its commit with this change.
-On real processes, `experiments/finds/changes-and-keys/new_token_through_a_restore.py`. It replaces K112's script, which let a hold expire and waited for `charge: failed`. That order is now charged without an operator.
+On real processes, `experiments/finds/changes-and-keys/new_token_through_a_restore.py` (at commit 185d7e7a). It replaces K112's script, which let a hold expire and waited for `charge: failed`. That order is now charged without an operator.
 
 **Cost.** The mark is a new field, so this replay waits for cluster version 5.
 

@@ -9,4 +9,4 @@
 **Fix.** `verify` reads that list too, before its audit. A listed refund may go from `refunded` to `failed`, and counts toward no total. It must also end as `failed`, and `verify` waits for that.
 Letting any paid refund fail would have been shorter, but would pass a cluster that forgets one and pays it again.
 
-**Tests.** `ReturnedRefundsTest`, and `VerifyCommandTest.waitsForAnOrderToShowThatTheBankHasSentItsRefundBack`. On real processes, `experiments/finds/checks/verify_a_returned_refund.py`.
+**Tests.** `ReturnedRefundsTest`, and `VerifyCommandTest.waitsForAnOrderToShowThatTheBankHasSentItsRefundBack`. On real processes, `experiments/finds/checks/verify_a_returned_refund.py` (at commit 185d7e7a).

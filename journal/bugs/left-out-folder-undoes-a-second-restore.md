@@ -16,6 +16,6 @@ The ids stay equal if the first restored cluster never wrote to that store. So a
 **Cost.** A founder can't be restored once the others have recovered. It starts on an empty folder instead.
 
 **A node that was never stopped** was still followed if the ids were equal, since it was confirmed. The exemption is there for a founder whose peers' directory has already declared it. It now takes a peer that was confirmed after this node started,
-or that is still led five heartbeats later. `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` shows it, and `experiments/finds/old-folders/node_runs_through_a_restore.py` on real processes.
+or that is still led five heartbeats later. `BackupTest.aNodeThatRunsOnThroughASecondRestoreIsKeptOut` shows it, and `experiments/finds/old-folders/node_runs_through_a_restore.py` (at commit 185d7e7a) on real processes.
 
 The left-out node is refused, and the logs say so, but it does not exit. The shards answer 503 until it is restored too. If most of the directory runs on, the cluster was not restored, and a restored node follows it as any old disk does.
