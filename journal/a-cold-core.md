@@ -66,6 +66,33 @@ That is when a restarted node can least afford it, and [an earlier trial](a-busy
 Two attempts at a climb failed. In the first, four clusters shared a guest whose host withheld up to half of its cores, so `bench/cost` now reports that share.
 In the second, three climbs were cut off by our own time limit while `verify` read millions of orders, and their figures were lost.
 
+## Against release 0.5.0
+
+Three clusters ran side by side on one disk of a guest with 32 cores, whose host withheld at most 1%. Each ran `bench/cost --warm 44 --window 60 --step 62 --climb ...` with the later commit's load, and with `--compiler-cores` set to its load's cores.
+Commit 03b2fd6f had its cache. The third cluster added `-- --tls --backup=B --archive=A --archive-after=30s`, with both folders in memory.
+It is one run, without `verify`. No order was lost or left unsettled by the load's count, and the simulators' and the load's busiest threads took at most half a core.
+
+| Build | Orders a second | Held | µs an order | On the loops | Compilers | Checkpoints, merges and log files | Syncs | Accept, median and p99, in ms | Settling, the same | Pauses, median and worst | Per cent computing, in the kernel, waiting for the disk, and idle |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 6,250 | Yes | 188 | 154 | 17 | 7 | 9 | 12, 22 | 89, 122 | 10, 13 | 32, 7, 5, 57 |
+| | 10,000 | Yes | 168 | 147 | 5 | 7 | 8 | 14, 29 | 106, 153 | 16, 19 | 46, 10, 5, 38 |
+| | 12,500 | Yes | 160 | 135 | 8 | 9 | 6 | 19, 42 | 123, 184 | 17, 24 | 58, 9, 3, 30 |
+| | 15,000 | No | 149 | 126 | 4 | 13 | 4 | 23, 49 | 124, 189 | 19, 22 | 65, 10, 2, 23 |
+| 03b2fd6f | 6,250 | Yes | 199 | 158 | 23 | 7 | 10 | 12, 21 | 91, 124 | 10, 15 | 34, 8, 4, 53 |
+| | 10,000 | Yes | 170 | 146 | 7 | 7 | 8 | 15, 32 | 113, 171 | 13, 17 | 48, 10, 4, 37 |
+| | 12,500 | Yes | 162 | 136 | 8 | 10 | 6 | 20, 46 | 134, 215 | 17, 25 | 59, 9, 2, 29 |
+| | 15,000 | No | 164 | 127 | 8 | 22 | 4 | 26, 63 | 140, 225 | 19, 26 | 73, 9, 2, 16 |
+| With TLS, a backup and an archive | 6,250 | Yes | 314 | 219 | 43 | 19 | 10 | 15, 38 | 104, 167 | 29, 38 | 57, 8, 2, 32 |
+| | 8,500 | No | 267 | 200 | 17 | 20 | 7 | 26, 226 | 142, 528 | 35, 52 | 67, 9, 2, 22 |
+| | 10,000 | No | 253 | 189 | 15 | 18 | 5 | 32, 442 | 150, 729 | 35, 77 | 76, 9, 1, 14 |
+| | 12,500 | No | 220 | 162 | 11 | 22 | 3 | 64, 426 | 245, 803 | 31, 51 | 83, 8, 1, 8 |
+
+**The loop now costs what 0.5.0's does, within 3% at each rate, although it makes a fifth call.** Before these changes it took 179 µs against 144 at 6,250, in a shorter run with the data in memory. An order is still five to eight times as dear as the roofline.
+At 15,000 the control missed only the limit for reads, by 2 ms. The later build missed by more, and its files and its garbage grew, which suggests that some calls queued. The median second's p99 was 56 ms, so the miss is steady and no single stall.
+The idle time is probably the wait for the next tick, which is 16 ms by then. A request waits for that tick, and now and then for a pause of 19 ms too.
+
+With TLS, a backup and an archive, an order leaves about 60 KB of garbage against 37, and pauses are two to three times as long. The three were not priced apart, and that is the largest gap that has not been profiled.
+
 ## Against PostgreSQL and Kafka
 
 [The manual](../docs/performance.md#cpu-compared-with-postgresql-and-kafka) has the one round of this tree, which was verified and still had the lower thresholds. It is worse than the three of commit edaf9b77, which had no dispatch.
@@ -77,3 +104,4 @@ The tool then stopped its climb at 1.9 cores, and now goes on into overload, whe
 - **The work is spread thin, and waits for memory.** The roofline of 26 µs counts no wait for memory. No single change that we know of is worth more than 5%, and the goal needs a third.
 - **There is a cliff.** Once calls queue on disk, an order costs about twice as much: checkpoints and merges take 45 to 80 µs, and pauses copy 39 MB in 70 to 130 ms. A node that has fallen off does not come back while the rate lasts.
 - **Collections.** An open order still has over 20 objects, and a pause takes 11 ms at 6,250 a second. The first two after a start take 30 to 160 ms, since they copy all that the rehearsal left. A collection before the node says that it is ready is untried.
+- **The cache's profiles.** Without them (`-XX:-AOTReplayTraining`) a warm loop was 3% to 4% cheaper in two runs. They stay, since nobody has timed a restart into a sale without them.
