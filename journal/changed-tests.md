@@ -954,24 +954,24 @@ A second reader accepts these from their diffs, except that it did not compare `
 
 ## A reading of the changes since 185d7e7a
 
-An independent model reader, which wrote none of them, read the diffs up to ee38f6d1 beside the manual. It ran no test and changed no code, so **every tightening below is still to be made**, and none has been tried on a seed.
+An independent model reader, which wrote none of them, read the diffs up to ee38f6d1 beside the manual. It ran no test and changed no code. The last column of the first table says what was tightened afterwards, and what is left.
 A gap here is one that the checker's code allows. None is known to hide a bug.
 
 ### Looser than they need to be
 
-| Change | What would now pass | Does the manual state it? | How to tighten it |
+| Change | What would have passed | Did the manual state it? | What was tightened, and what is left |
 |---|---|---|---|
-| The outside check, P13: a lost address | Any unasked cancellation of an order with a request for a new address between a copy and its restore. The request may have been refused, the order may be booked, and the cancellation may come before the restore | Only for an order that is not booked, after the restore | In `may_have_lost_its_address`, leave out calls that got 4xx and orders that were booked before `restored_at`. Pass it the sighting, and require that it ends after `restored_at` |
-| The outside check, D23 | An order that is cancelled with `wait_timed_out` although its amending pass got 202. P13 leaves that to D23, which looks only at plain passes. D25 covers it only for a shortage | No | Add the calls `amend` to `passed` in `a_timeout_cancels_only_when_due`, and to the probe "a restore lost a pass" in `restores.py` |
-| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | In `_was_open_at_a_restore`, also require that the ledger has no `void` of the order before `restored_at`. For `renewal_declined`, require `own_replays` or a replay that was asked for |
-| `verify`, P6 | A pass that got 202 and is then lost, if the order had been through a recovery and every answer that showed the pass also showed it called off. A pass that has taken effect now gets 202 on a cancelled order, so that can happen | No. An answered pass outlasts any restore, and no page says that `passed` can become `closed` | Withhold `mayLoseLatePass` from a wait for which `order.changes()` has a pass with 202. State the remaining case in the guide to waits |
-| `verify`, P35: a repeated pass | Once the address is gone, a repeat with other quantities or adjustments may get 202 | Only the address goes uncompared | In `repeatsUnknownAddress`, also require an earlier request for that wait whose amendment is equal after `clearShipTo` |
-| `verify`, P35: a missing address | A new address may vanish on any order whose version names a timeline above 0, even if its pass came after the last recovery. P31 does not judge that case either | Only after a restore to a time before the pass | In `mayHaveLostAddress`, require a later timeline than that of the pass's first 202, if it got one that was no repeat |
-| `verify`, P35: `wait_closed` | An amendment that got 409 `wait_closed` may show on a called-off order. That was true of the nodes until 426cbdbd | No | Delete that clause of `add`, or keep it only for an order that a later recovery has changed |
-| The simulation's closing: a lost card | Its operator cancels an order on an expired hold also if the card was refused, or was given while a twin ran, which loses nothing. So a renewal that wrongly gives up is cleared away there | Only if a restore has lost the card | In `mayHaveLostItsCard`, leave out cards that got 4xx, and forks of the kind `TWIN` |
-| The simulation's closing: a card that needs its shopper | It dismisses the failed capture whichever `tok_challenge` card was declined, even one that never held | Yes, for a renewal with the card that held | In `needsItsShopper`, require the token of the last hold, and that this hold had expired |
-| `RehearsalTest` | It asks for more orders, but of the kind `BRIEF`, where it was `FULL`, which its row leaves out. No test names `FULL` now. A rehearsal that stalls fails only after an hour for each case, and one that is very slow passes | No promise is involved | Give it five minutes in place of the hour. Add a case of `FULL` that stops by its `hasRoom` argument |
-| The soak | Its new condition looks only at each day's end, and the run that passed it had logged a late purge in between. With files of 8 KB the ratio was 2.8, and the files grew together with the mend, so the mend alone is unproven. Its earlier conditions had passed with small files too | No. A purge is due within `erase-within` | Sample `larkspur_purge_age_ratio` every second, or fail on that line in a log. Run the mend once with files of 8 KB |
+| The outside check, P13: a lost address | Any unasked cancellation of an order with a request for a new address between a copy and its restore. The request may have been refused, the order may be booked, and the cancellation may come before the restore | Only for an order that is not booked, after the restore | **Tightened.** The request must not have been refused, no booking may stand at the restore, and the answer must come after it. A forgotten amendment that got 409 now keeps its answer in the record, since it would otherwise count as unanswered. `test_amendments.py` has the three cases |
+| The outside check, D23 | An order that is cancelled with `wait_timed_out` although its amending pass got 202. P13 leaves that to D23, which looks only at plain passes. D25 covers it only for a shortage | No | **Tightened.** An amending pass counts as a pass, also in the probe "a restore lost a pass". `test_waits.py` and `test_amendments.py` each have a case. Left: the scenario's amending shoppers have no wait of their own that cancels, so only a shortage puts this to the test |
+| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | **Tightened.** A restore excuses no rejection whose `void` came before it, and a declined renewal needs a hold near its end, an expired one, or a replay that was asked for. `test_checkouts.py` has both cases |
+| `verify`, P6 | A pass that got 202 and is then lost, if the order had been through a recovery and every answer that showed the pass also showed it called off. A pass that has taken effect now gets 202 on a cancelled order, so that can happen | No. An answered pass outlasts any restore, and no page says that `passed` can become `closed` | **Tightened**, also in the simulation's judge of forgotten answers. A wait with a pass that got 202 must stay `passed`, and `LatePassTest` has the case. A late pass that never got 202 may still go back to `closed`, which the guide to waits now states |
+| `verify`, P35: a repeated pass | Once the address is gone, a repeat with other quantities or adjustments may get 202 | Only the address goes uncompared | **Tightened.** Another request for that wait, sent before the repeat was answered, must be equal but for its address. `JudgeTest` has the case |
+| `verify`, P35: a missing address | A new address may vanish on any order whose version names a timeline above 0, even if its pass came after the last recovery. P31 does not judge that case either | Only after a restore to a time before the pass | **Tightened.** The answer must name a later timeline than the pass's first 202. `JudgeTest` has the case. Left: if only repeats got 202, or a restore has forgotten the first, any timeline above 0 still excuses it. P31 is unchanged |
+| `verify`, P35: `wait_closed` | An amendment that got 409 `wait_closed` may show on a called-off order. That was true of the nodes until 426cbdbd | No | **Tightened.** It may show only if the order is seen called off in a later timeline than any that was seen before the request. `JudgeTest` has the case. Left: that then excuses each of the order's answers, and not only the later ones |
+| The simulation's closing: a lost card | Its operator cancels an order on an expired hold also if the card was refused, or was given while a twin ran, which loses nothing. So a renewal that wrongly gives up is cleared away there | Only if a restore has lost the card | **Tightened.** A card that got 4xx and a fork of the kind `TWIN` no longer count. Left: this operator has no test of its own |
+| The simulation's closing: a card that needs its shopper | It dismisses the failed capture whichever `tok_challenge` card was declined, even one that never held | Yes, for a renewal with the card that held | **Tightened.** The declined card must be that of the last hold, and that hold must have expired by then. Left: it has no test of its own either |
+| `RehearsalTest` | It asks for more orders, but of the kind `BRIEF`, where it was `FULL`, which its row leaves out. No test names `FULL` now. A rehearsal that stalls fails only after an hour for each case, and one that is very slow passes | No promise is involved | **Tightened.** Each case has five minutes, and a new one of the kind `FULL` must stop when `hasRoom` says so. Left: no test plays a full rehearsal to its end |
+| The soak | Its new condition looks only at each day's end, and the run that passed it had logged a late purge in between. With files of 8 KB the ratio was 2.8, and the files grew together with the mend, so the mend alone is unproven. Its earlier conditions had passed with small files too | No. A purge is due within `erase-within` | **Left.** Sample `larkspur_purge_age_ratio` every second, or fail on that line in a log. Run the mend once with files of 8 KB |
 
 ### Accepted
 
@@ -1012,4 +1012,4 @@ No assumption is new. There is one new promise, that an order is booked and char
 2. After a restore, an order that has only waited since the backup is not parked, and so can be charged with no replay.
 3. A restore to a time before an amendment loses its new address, and the order is cancelled unless it was booked.
 
-The checkers also excuse three things that only the guides state, and that belong among the edges of a restore: it rejects an open challenge, it can lose a replaced card so that a hold can't be renewed, and it forgets the claims of lost orders.
+The checkers also excuse three things that only the guides had stated, and that the guarantees now list among the edges of a restore: it rejects an open challenge, it can lose a replaced card so that a hold can't be renewed, and it forgets the claims of lost orders.

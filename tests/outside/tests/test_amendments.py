@@ -2,9 +2,10 @@
 
 import unittest
 
-from outside.record import Record, digest
+from outside.judge.restores import without_the_forgotten
+from outside.record import Record, Restore, digest
 
-from .story import call, honest_record
+from .story import call, honest_record, read, view
 from .test_judge import judge
 
 
@@ -22,6 +23,19 @@ def amended_record(asked_at: float | None = 2.15, shown: bool = True, captured: 
     if asked_at is not None:
         record.calls.append(call("amend", asked_at, status=202, order="good"))
     return record
+
+
+def moved_record(status: int = 202, booked: bool = False, seen_at: float = 60, reason: str | None = None) -> Record:
+    """A restore forgets the new address of `good`, which is cancelled though nobody has asked for that."""
+    record = honest_record()
+    record.intents[0] = record.intents[0]._replace(amendment={"ship_to": {"name": "Mover"}})
+    record.restores.append(Restore(40, 50, 50.5))
+    record.ledger[:] = (line for line in record.ledger if booked or (line.order, line.operation) != ("good", "book"))
+    ending = {"version": 20, "status": "cancelled", "reason": reason}
+    next(each for each in record.calls if each.kind == "audit").views[2] = view("good", **ending)
+    record.calls.append(call("amend", 45, *[view("good")] * (status == 202), status=status, order="good"))
+    record.calls.append(read(seen_at, "good", **ending))
+    return without_the_forgotten(record)
 
 
 def stories(record: Record, promise: str) -> str:
@@ -44,3 +58,11 @@ class AmendmentsTest(unittest.TestCase):
         record = honest_record()
         record.ledger[1] = record.ledger[1]._replace(result="partly_reserved")
         self.assertIn("never accepted", stories(record, "D25"))
+
+    def test_a_lost_address_cancels_only_an_order_that_is_not_booked_and_only_after_the_restore(self) -> None:
+        self.assertNotIn("nobody asked to cancel", stories(moved_record(), "P13"))
+        for record in (moved_record(status=409), moved_record(booked=True), moved_record(seen_at=30)):
+            self.assertIn("nobody asked to cancel", stories(record, "P13"))
+
+    def test_an_amending_pass_outlasts_a_restore(self) -> None:
+        self.assertIn("a restore lost a pass", stories(moved_record(reason="wait_timed_out"), "D23"))

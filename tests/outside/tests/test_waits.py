@@ -14,8 +14,8 @@ def waiting_record(timeout: str, then: str) -> Record:
     return record
 
 
-def passed(record: Record, at: float, status: int = 202) -> Record:
-    record.calls.append(call("pass", at, status=status, code="wait_closed" if status == 409 else None, order="good"))
+def passed(record: Record, at: float, status: int = 202, kind: str = "pass") -> Record:
+    record.calls.append(call(kind, at, status=status, code="wait_closed" if status == 409 else None, order="good"))
     return record
 
 
@@ -56,6 +56,7 @@ class WaitsTest(unittest.TestCase):
             (waiting_record("60s", "cancel"), "timed out early"),
             (waiting_record("1s", "pass"), "against its terms"),
             (passed(waiting_record("1s", "cancel"), at=1), "although its pass"),
+            (passed(waiting_record("1s", "cancel"), at=1, kind="amend"), "although its pass"),
         ):
             record.calls.append(read(30, "good", status="cancelled", reason="wait_timed_out"))
             self.assertIn(story, stories(record))

@@ -232,7 +232,7 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                     verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)
                 cancelled = seen.view.status == "cancelled" and order.id not in evidence.record.returned
                 timed_out = order.may_time_out() and seen.view.reason == "wait_timed_out"  # which D23 judges
-                cancelled = cancelled and not timed_out and not evidence.may_have_lost_its_address(order)
+                cancelled = cancelled and not timed_out and not evidence.may_have_lost_its_address(order, seen)
                 for verb, done in (("replay", replays > 0), ("cancel", cancelled)):
                     if done:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)

@@ -8,11 +8,19 @@ from .verdicts import Verdicts
 
 def _was_open_at_a_restore(evidence: Evidence, order: Order) -> bool:
     """A recovery rejects such an order, unless the provider had told the nodes that its payment holds."""
+    voids = (entry for entry in order.entries if entry.operation == "void" and not entry.contents.get("reason"))
+    voided = min((void.received for void in voids), default=math.inf)
     return any(
-        order.sent < restore.restored_at < order.first("authorized")
+        order.sent < restore.restored_at < min(order.first("authorized"), voided)
         and not any(seen.view.status == "rejected" and seen.end < restore.copied_at for seen in order.sightings)
         for restore in evidence.record.restores
     )
+
+
+def _had_its_renewal_declined(evidence: Evidence, order: Order) -> bool:
+    declined = order.first("declined")
+    had_a_cause = order.own_replays(declined) > 0 or evidence.asked("replay", order) < declined
+    return order.first("authorized") < declined < math.inf and had_a_cause
 
 
 def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -25,8 +33,7 @@ def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -
         verdicts.expect("D24", not early, "goods were reserved before the payment held", *story)
         if order.audited.reason != "payment_declined":
             continue
-        renewal_declined = order.first("authorized") < order.first("declined") < math.inf
-        if renewal_declined or _was_open_at_a_restore(evidence, order):
+        if _had_its_renewal_declined(evidence, order) or _was_open_at_a_restore(evidence, order):
             continue
         verdicts.expect("D24", "_pass_" not in token, "a challenge that was passed counted as declined", *story)
         if "_fail_" not in token:

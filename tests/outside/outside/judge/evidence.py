@@ -179,11 +179,17 @@ class Evidence:
         calls = self._requests.get((verb, order.id), [])
         return [call for call in calls if forgotten(self.record.restores, call.start, call.end)]
 
-    def may_have_lost_its_address(self, order: Order) -> bool:
+    def may_have_lost_its_address(self, order: Order, seen: Sighting) -> bool:
         """No note holds a new address, so a restore cancels such an order unless it is booked."""
         moved = order.intent is not None and "ship_to" in (order.intent.amendment or {})
-        calls = (call for call in self.calls["amend"] if call.order == order.id)
-        return moved and any(forgotten(self.record.restores, call.start, call.end) for call in calls)
+        restores = [
+            restore
+            for restore in self.record.restores
+            if restore.restored_at < seen.end
+            and not any(booking.entry.at < restore.restored_at < booking.until for booking in order.effects["book"])
+        ]
+        calls = (call for call in self.calls["amend"] if call.order == order.id and call.status // 100 != 4)
+        return moved and any(forgotten(restores, call.start, call.end) for call in calls)
 
     def may_need_the_archive(self, call: Call, away: Fault) -> bool:
         """A request about one order needs it only if that order's fate was decided before the archive went away."""

@@ -55,7 +55,8 @@ def without_the_forgotten(record: Record) -> Record:
         if call.walk in broken_walks or forgotten(record.restores, call.start, call.end):
             if call.walk is not None and call.views:
                 broken_walks.add(call.walk)  # its later pages follow a cursor that was forgotten
-            call = _unanswered(call)
+            if (call.kind, call.status) != ("amend", 409):  # a refusal explains no lost address
+                call = _unanswered(call)
         calls.append(call)
     return replace(
         record,
@@ -97,7 +98,7 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             yield Probe("P6", not back, f"it went back across a restore: {was}, then {back[:1]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
-            if any(call.kind == "pass" and call.end < restore.restored_at for call, _ in sightings[order]):
+            if any(call.kind in ("pass", "amend") and call.end < restore.restored_at for call, _ in sightings[order]):
                 stood = all(view.reason != "wait_timed_out" for view in later)
                 yield Probe("D23", stood, f"a restore lost a pass: {was}, then {later[-1]}")
             if was.amended:

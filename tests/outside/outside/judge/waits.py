@@ -38,7 +38,7 @@ def a_wait_holds_its_step_back(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def a_timeout_cancels_only_when_due(evidence: Evidence, verdicts: Verdicts) -> None:
-    passed = {call.order for call in evidence.calls["pass"] if call.status == 202}
+    passed = {call.order for call in evidence.calls["pass"] + evidence.calls["amend"] if call.status == 202}
     for order, wait in _waiting(evidence):
         for seen in (seen for seen in order.sightings if seen.view.reason == "wait_timed_out"):
             due = wait["then"] == "cancel" and _earliest_timeout(order, wait) < seen.end + evidence.slack_s

@@ -62,7 +62,7 @@ record AcrossRestores(Forks forks, Story story) {
             // Endings are judged below, and an old answer came from a copy that this shard never knew of.
             String back = forks.isStale(told.via()) || (told.isFinal() && !later.is(was.getStatus()))
                     ? null
-                    : Forward.stepBack(told, later);
+                    : Forward.stepBack(told, later, all);
             if (back != null
                     && !(back.equals(Forward.COUNTS_FELL)
                             && forks.plan().faults().contains(Fault.UPGRADE))) {

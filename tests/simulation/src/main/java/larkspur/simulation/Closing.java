@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
 import tools.jackson.databind.JsonNode;
 
 /** After the faults: lets the cluster come to rest, replays what is parked once, and has every promise judged. */
@@ -117,19 +118,31 @@ final class Closing {
     private boolean mayHaveLostItsCard(SeenOrder order) {
         return world.clients.history().stream()
                 .filter(exchange -> exchange.getRead().hasCard()
+                        && exchange.getHttpStatus() / 100 != 4
                         && exchange.getRead().getOrderId().equals(order.getId()))
                 .anyMatch(card -> world.backups.forks().all().stream()
-                        .anyMatch(fork -> card.getSentMicros() < fork.startMicros()
+                        .anyMatch(fork -> fork.kind() != Fork.Kind.TWIN
+                                && card.getSentMicros() < fork.startMicros()
                                 && fork.copyMicros() < card.getAnsweredMicros()));
     }
 
+    /** The card whose hold has expired asks for a challenge, and so was declined without its shopper. */
     private boolean needsItsShopper(SeenOrder order) {
-        return world.providers.calls().reversed().stream()
+        List<Call> latestFirst = world.providers.calls().reversed().stream()
                 .filter(call -> call.getOrder().equals(order.getId())
                         && call.getOperation().equals("authorize"))
-                .limit(1)
-                .anyMatch(call -> call.getResult().equals("declined")
-                        && call.getPaymentToken().startsWith("tok_challenge"));
+                .toList();
+        if (latestFirst.isEmpty()) {
+            return false;
+        }
+        Call renewal = latestFirst.getFirst();
+        return renewal.getResult().equals("declined")
+                && renewal.getPaymentToken().startsWith("tok_challenge")
+                && latestFirst.stream()
+                        .filter(call -> call.getExecuted() && !call.getResult().equals("declined"))
+                        .limit(1)
+                        .anyMatch(hold -> hold.getPaymentToken().equals(renewal.getPaymentToken())
+                                && hold.getExpiresMicros() <= renewal.getReceivedMicros());
     }
 
     private record Letter(SeenOrder order, String service, String reason) {}

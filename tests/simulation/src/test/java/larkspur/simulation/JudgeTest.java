@@ -17,6 +17,8 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import larkspur.engine.transactions.TableByte;
 import larkspur.engine.v1.StoredFence;
+import larkspur.load.v1.AskedAmendment;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
@@ -92,6 +94,50 @@ class JudgeTest {
         assertFails(
                 "nobody had passed it, and yet a provider got",
                 shop -> shop.post(Clients.pathOf(waitingOrder(shop)) + "/waits/grace/pass", "{}"));
+    }
+
+    @Test
+    void aRepeatMayDifferOnlyInAnAddressThatIsGone() {
+        assertFails("its passes can't have led to", shop -> {
+            SeenOrder order = waitingOrder(shop);
+            shop.decide(moving(order));
+            shop.awaitRest();
+            shop.decide(Clients.erasing(order.getCustomer()));
+            Exchange repeat = shop.decide(moving(order));
+            rewrite(shop, repeat, other -> other.getReadBuilder().getAmendmentBuilder().addQuantities(99));
+        });
+    }
+
+    @Test
+    void aRestoreExcusesNoAddressThatCameAfterIt() {
+        assertFails("its passes can't have led to", shop -> {
+            shop.place(1);
+            shop.idle(1);
+            shop.restore(shop.world.backups.take());
+            SeenOrder order = waitingOrder(shop);
+            shop.decide(moving(order));
+            falsify(shop, readLater(shop, order), seen -> seen.setAmended(seen.getAmended().toBuilder().clearShipTo()));
+        });
+    }
+
+    @Test
+    void aPassThatWasRefusedAsTooLateAmendsNothing() {
+        assertFails("its passes can't have led to", shop -> {
+            SeenOrder order = waitingOrder(shop);
+            shop.fail("refuse book");
+            Exchange pass = shop.decide(moving(order));
+            shop.intervene("cancel", order);
+            rewrite(shop, pass, late -> late.setHttpStatus(409).setProblem("wait_closed").clearOrders());
+        });
+    }
+
+    private static Exchange.Builder moving(SeenOrder order) {
+        Contents.Address.Builder elsewhere = Contents.Address.newBuilder()
+                .setName("Mover")
+                .setLine1("2 Low Street")
+                .setCity("Shelbyville")
+                .setCountry("US");
+        return Amenders.amending(order, "grace", AskedAmendment.newBuilder().setShipTo(elsewhere));
     }
 
     @Test
@@ -373,12 +419,14 @@ class JudgeTest {
     }
 
     private static void falsify(Shop shop, Exchange answer, UnaryOperator<SeenOrder.Builder> change) {
+        rewrite(shop, answer, lie -> lie.setOrders(0, change.apply(answer.getOrders(0).toBuilder())));
+    }
+
+    private static void rewrite(Shop shop, Exchange answer, Consumer<Exchange.Builder> change) {
+        Exchange.Builder lie = answer.toBuilder();
+        change.accept(lie);
         List<Exchange> history = shop.world.clients.history();
-        history.set(
-                history.indexOf(answer),
-                answer.toBuilder()
-                        .setOrders(0, change.apply(answer.getOrders(0).toBuilder()))
-                        .build());
+        history.set(history.indexOf(answer), lie.build());
     }
 
     private static void inventARefusal(Shop shop) {

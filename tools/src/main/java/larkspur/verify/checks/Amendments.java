@@ -88,9 +88,7 @@ final class Amendments {
     private void add(Result result) {
         results.add(result);
         requests.stream()
-                // A pass may take effect just before its order is called off, and then gets wait_closed.
-                .filter(request -> request.getHttpStatus() / 100 != 4
-                        || (request.getProblem().equals("wait_closed") && mayBeCalledOff()))
+                .filter(request -> request.getHttpStatus() / 100 != 4 || mayBeFoundByARecovery(request))
                 .map(Exchange::getRead)
                 .distinct()
                 .filter(pass -> fits(pass, result))
@@ -99,9 +97,18 @@ final class Amendments {
                         Stream.concat(result.passes().stream(), Stream.of(pass)).collect(Collectors.toSet()))));
     }
 
-    private boolean mayBeCalledOff() {
-        Sighting end = order.end();
-        return end == null || end.isCalledOff();
+    /** A pass that came too late for its order's end may still have left its note, and a later recovery can't tell which was first. */
+    private boolean mayBeFoundByARecovery(Exchange request) {
+        if (!request.getProblem().equals("wait_closed")) {
+            return false;
+        }
+        long timeline = order.sightings().stream()
+                .filter(seen -> seen.answeredMicros() < request.getSentMicros())
+                .mapToLong(seen -> Recoveries.timelineIn(seen.order()))
+                .max()
+                .orElse(0);
+        return order.sightings().stream()
+                .anyMatch(seen -> seen.isCalledOff() && Recoveries.timelineIn(seen.order()) > timeline);
     }
 
     private boolean fits(Read pass, Result earlier) {
@@ -160,8 +167,8 @@ final class Amendments {
         if (!seen.hasAmended() || result.passes().isEmpty()) {
             return !seen.hasAmended() && result.passes().isEmpty();
         }
-        boolean mayHaveLostAddress = Recoveries.timelineIn(seen) > 0
-                && result.passes().stream().anyMatch(pass -> pass.getAmendment().hasShipTo());
+        boolean mayHaveLostAddress = result.passes().stream()
+                .anyMatch(pass -> pass.getAmendment().hasShipTo() && Recoveries.timelineIn(seen) > timelineOf(pass));
         return seen.getTotal() == Requests.total(whole)
                 && (seen.getBasketLost()
                         || seen.getAmended().equals(whole)
@@ -172,17 +179,39 @@ final class Amendments {
                                         .equals(whole.toBuilder().clearShipTo().build())));
     }
 
+    /** The timeline in which the pass took effect, or 0 if no answer tells. */
+    private long timelineOf(Read pass) {
+        return requests.stream()
+                .filter(request -> request.getRead().equals(pass) && !request.getReplayed())
+                .flatMap(request -> request.getOrdersList().stream())
+                .mapToLong(Recoveries::timelineIn)
+                .min()
+                .orElse(0);
+    }
+
     private Stream<Exchange> accepted() {
         return requests.stream().filter(request -> request.getHttpStatus() == 202 && !repeatsUnknownAddress(request));
     }
 
-    /** Once an erasure or a restore has taken the new address, a pass with any address counts as a repeat. */
-    private static boolean repeatsUnknownAddress(Exchange request) {
+    /** Once an erasure or a restore has taken the new address, a pass that differs only in its address counts as a repeat. */
+    private boolean repeatsUnknownAddress(Exchange request) {
         return request.getReplayed()
                 && request.getRead().getAmendment().hasShipTo()
                 && request.getOrdersList().stream()
                         .anyMatch(shown ->
-                                shown.hasAmended() && !shown.getAmended().hasShipTo());
+                                shown.hasAmended() && !shown.getAmended().hasShipTo())
+                && requests.stream().anyMatch(first -> mayRepeat(request, first));
+    }
+
+    private static boolean mayRepeat(Exchange request, Exchange first) {
+        return !first.equals(request)
+                && first.getSentMicros() <= request.getAnsweredMicros()
+                && first.getRead().getPass().equals(request.getRead().getPass())
+                && withoutAddress(first).equals(withoutAddress(request));
+    }
+
+    private static AskedAmendment withoutAddress(Exchange pass) {
+        return pass.getRead().getAmendment().toBuilder().clearShipTo().build();
     }
 
     /** A wait that the order lacks counts as one that can't amend it. */

@@ -4,6 +4,7 @@ import static larkspur.verify.checks.Promise.CONTRACT;
 import static larkspur.verify.checks.Promise.P6;
 
 import java.util.Comparator;
+import java.util.List;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.SeenOrder;
@@ -38,7 +39,7 @@ public final class Forward {
                 if (!inTime && earlier.order().getVersion() >= later.order().getVersion()) {
                     continue;
                 }
-                String back = stepBack(earlier.first(), later.first());
+                String back = stepBack(earlier.first(), later.first(), order.sightings());
                 if (back != null) {
                     findings.flag(
                             inTime ? P6 : CONTRACT,
@@ -50,8 +51,12 @@ public final class Forward {
         }
     }
 
-    /** How the later state falls behind the earlier one, or null if it does not. */
-    public static @Nullable String stepBack(Sighting from, Sighting to) {
+    /**
+     * How the later state falls behind the earlier one, or null if it does not.
+     *
+     * @param all every answer that showed the order
+     */
+    public static @Nullable String stepBack(Sighting from, Sighting to, List<Sighting> all) {
         SeenOrder was = from.order();
         SeenOrder is = to.order();
         if (from.isFinal() && !to.is(was.getStatus())) {
@@ -79,7 +84,9 @@ public final class Forward {
         boolean mayLoseLatePass = recovered && from.isCalledOff() && Recoveries.timelineIn(was) > 0;
         for (int place = 0; place < Math.min(was.getWaitsCount(), is.getWaitsCount()); place++) {
             if (goesBack(was.getWaits(place), is.getWaits(place), recovered)
-                    && !(mayLoseLatePass && is.getWaits(place).getState().equals("closed"))) {
+                    && !(mayLoseLatePass
+                            && is.getWaits(place).getState().equals("closed")
+                            && !hasAcceptedPass(was.getWaits(place), all))) {
                 return "its wait '%s' went from %s to %s"
                         .formatted(
                                 was.getWaits(place).getName(),
@@ -104,6 +111,13 @@ public final class Forward {
             return "it left stuck with no replay";
         }
         return null;
+    }
+
+    private static boolean hasAcceptedPass(SeenWait wait, List<Sighting> all) {
+        return all.stream()
+                .map(Sighting::via)
+                .anyMatch(answer -> answer.getHttpStatus() == 202
+                        && answer.getRead().getPass().equals(wait.getName()));
     }
 
     /** Only a further pass changes its contents again. An erasure or a restore may take parts of them. */
