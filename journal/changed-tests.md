@@ -963,7 +963,7 @@ A gap here is one that the checker's code allows. None is known to hide a bug.
 |---|---|---|---|
 | The outside check, P13: a lost address | Any unasked cancellation of an order with a request for a new address between a copy and its restore. The request may have been refused, the order may be booked, and the cancellation may come before the restore | Only for an order that is not booked, after the restore | **Tightened.** The request must not have been refused, no booking may stand at the restore, and the answer must come after it. A forgotten amendment that got 409 now keeps its answer in the record, since it would otherwise count as unanswered. `test_amendments.py` has the three cases |
 | The outside check, D23 | An order that is cancelled with `wait_timed_out` although its amending pass got 202. P13 leaves that to D23, which looks only at plain passes. D25 covers it only for a shortage | No | **Tightened.** An amending pass counts as a pass, also in the probe "a restore lost a pass". `test_waits.py` and `test_amendments.py` each have a case. Left: the scenario's amending shoppers have no wait of their own that cancels, so only a shortage puts this to the test |
-| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | **Tightened.** A restore excuses no rejection whose `void` came before it, and a declined renewal needs a hold near its end, an expired one, or a replay that was asked for. `test_checkouts.py` has both cases |
+| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | **Tightened in part.** A declined renewal needs a hold near its end, an expired one, or a replay that was asked for, and `test_checkouts.py` has the case. Left: the rule that no `void` may precede the restore failed two orders in seed 2 of `waits`, which [seems to be a bug](open-bugs.md). It waits as `no-restore-excuses-a-voided-challenge.patch` in `experiments/unfinished` |
 | `verify`, P6 | A pass that got 202 and is then lost, if the order had been through a recovery and every answer that showed the pass also showed it called off. A pass that has taken effect now gets 202 on a cancelled order, so that can happen | No. An answered pass outlasts any restore, and no page says that `passed` can become `closed` | **Tightened**, also in the simulation's judge of forgotten answers. A wait with a pass that got 202 must stay `passed`, and `LatePassTest` has the case. A late pass that never got 202 may still go back to `closed`, which the guide to waits now states |
 | `verify`, P35: a repeated pass | Once the address is gone, a repeat with other quantities or adjustments may get 202 | Only the address goes uncompared | **Tightened.** Another request for that wait, sent before the repeat was answered, must be equal but for its address. `JudgeTest` has the case |
 | `verify`, P35: a missing address | A new address may vanish on any order whose version names a timeline above 0, even if its pass came after the last recovery. P31 does not judge that case either | Only after a restore to a time before the pass | **Tightened.** The answer must name a later timeline than the pass's first 202. `JudgeTest` has the case. Left: if only repeats got 202, or a restore has forgotten the first, any timeline above 0 still excuses it. P31 is unchanged |
@@ -972,6 +972,8 @@ A gap here is one that the checker's code allows. None is known to hide a bug.
 | The simulation's closing: a card that needs its shopper | It dismisses the failed capture whichever `tok_challenge` card was declined, even one that never held | Yes, for a renewal with the card that held | **Tightened.** The declined card must be that of the last hold, and that hold must have expired by then. Left: it has no test of its own either |
 | `RehearsalTest` | It asks for more orders, but of the kind `BRIEF`, where it was `FULL`, which its row leaves out. No test names `FULL` now. A rehearsal that stalls fails only after an hour for each case, and one that is very slow passes | No promise is involved | **Tightened.** Each case has five minutes, and a new one of the kind `FULL` must stop when `hasRoom` says so. Left: no test plays a full rehearsal to its end |
 | The soak | Its new condition looks only at each day's end, and the run that passed it had logged a late purge in between. With files of 8 KB the ratio was 2.8, and the files grew together with the mend, so the mend alone is unproven. Its earlier conditions had passed with small files too | No. A purge is due within `erase-within` | **Left.** Sample `larkspur_purge_age_ratio` every second, or fail on that line in a log. Run the mend once with files of 8 KB |
+
+With these in place, the seeds that the earlier rows name pass, and so do 55 new ones from each of 384009800000, 394009800000 and 448009800000.
 
 ### Accepted
 

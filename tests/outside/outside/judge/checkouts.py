@@ -8,10 +8,8 @@ from .verdicts import Verdicts
 
 def _was_open_at_a_restore(evidence: Evidence, order: Order) -> bool:
     """A recovery rejects such an order, unless the provider had told the nodes that its payment holds."""
-    voids = (entry for entry in order.entries if entry.operation == "void" and not entry.contents.get("reason"))
-    voided = min((void.received for void in voids), default=math.inf)
     return any(
-        order.sent < restore.restored_at < min(order.first("authorized"), voided)
+        order.sent < restore.restored_at < order.first("authorized")
         and not any(seen.view.status == "rejected" and seen.end < restore.copied_at for seen in order.sightings)
         for restore in evidence.record.restores
     )

@@ -104,7 +104,10 @@ class JudgeTest {
             shop.awaitRest();
             shop.decide(Clients.erasing(order.getCustomer()));
             Exchange repeat = shop.decide(moving(order));
-            rewrite(shop, repeat, other -> other.getReadBuilder().getAmendmentBuilder().addQuantities(99));
+            rewrite(
+                    shop,
+                    repeat,
+                    other -> other.getReadBuilder().getAmendmentBuilder().addQuantities(99));
         });
     }
 
@@ -116,7 +119,10 @@ class JudgeTest {
             shop.restore(shop.world.backups.take());
             SeenOrder order = waitingOrder(shop);
             shop.decide(moving(order));
-            falsify(shop, readLater(shop, order), seen -> seen.setAmended(seen.getAmended().toBuilder().clearShipTo()));
+            falsify(
+                    shop,
+                    readLater(shop, order),
+                    seen -> seen.setAmended(seen.getAmended().toBuilder().clearShipTo()));
         });
     }
 
@@ -127,7 +133,10 @@ class JudgeTest {
             shop.fail("refuse book");
             Exchange pass = shop.decide(moving(order));
             shop.intervene("cancel", order);
-            rewrite(shop, pass, late -> late.setHttpStatus(409).setProblem("wait_closed").clearOrders());
+            rewrite(
+                    shop,
+                    pass,
+                    late -> late.setHttpStatus(409).setProblem("wait_closed").clearOrders());
         });
     }
 
