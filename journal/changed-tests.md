@@ -1015,3 +1015,7 @@ No assumption is new. There is one new promise, that an order is booked and char
 3. A restore to a time before an amendment loses its new address, and the order is cancelled unless it was booked.
 
 The checkers also excuse three things that only the guides had stated, and that the guarantees now list among the edges of a restore: it rejects an open challenge, it can lose a replaced card so that a hold can't be renewed, and it forgets the claims of lost orders.
+
+## An idle shard's calls to its backup
+
+`BackupTrafficTest` is now two tests with the same limits. The one about rest is expected to fail, since [its cure was taken back](incremental-bases.md#calls-to-the-store). Nobody else has read this change.

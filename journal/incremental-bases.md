@@ -47,6 +47,9 @@ On twelve machines, 192 shards without any orders kept their store at six cores.
 | A minute at rest | 312 | 20 | The row that marks a shipped segment woke the dormant shard, which then saved its clock, which was shipped and marked again. Entries of only clocks and marks now call for no mark |
 | The first half minute or so | 555 | 207 | That, and every node read the folder of every group. With over 24 groups the nodes now take the first group's word for a minute, and ask more seldom as they wait |
 
+**The first cure was taken back.** With it, `SilentWitnessTest.aPowerCutInAnOutageOfTheStoreWaitsForItOnlyWithBackupWait` failed: after a power cut in an outage of the store, a shard without `backup-wait` answered 503. Why is not traced.
+So an idle shard makes 312 calls a minute again, and the first half minute's figure is only known to be under 300. The cure is `idle-shards-rest-beside-their-backup.patch` in `experiments/unfinished`.
+
 ## What is left
 
 Hourly files could stay out of the backup if a restore replayed the log faster. A restore can now [open before its sealed files are back](opening-early.md).

@@ -135,3 +135,47 @@ So the fleet carried 100,000 orders a second without a zone, and placed all but 
 Before the cut the loops took 331 µs an order, and a quarter of the cores was idle. One machine's host withheld 59% of its cores, and two others led 185% of their share for it.
 While the zone was away each node had only one possible heir, and the machines led between 59% and 200% of the mean. The orders that were not placed belonged to three of the twelve ranges of customers.
 On the return, only 24 snapshots of about 60 MiB were fetched. The p99 was 1.5 to 5 s for 14 s, while the nodes opened some 5,000 links, and about 100 ms from 20 s on.
+
+## The second table
+
+Two new fleets of twelve, C and D, first ran three minutes of 647f109c and of release 0.5.0, crossed over. All four runs passed `verify`.
+
+| Fleet | Build | The first minute's accept p99, ms | Then its median and p99 | Then not accepted | The loop, µs an order | Idle |
+|---|---|---|---|---|---|---|
+| C | 647f109c | 151 | 37 and 1,286 | 0.03% | 190 | 15% |
+| C | Release 0.5.0 | 2,130 | 28 and 105 | 0 | 162 | 27% |
+| D | 647f109c, on eleven nodes, since [one had crashed](starting-warm.md#a-cache-that-crashed-on-another-processor) | 214 | 39 and 5,538 | 0.6% | 180 | 13% |
+| D | Release 0.5.0 | 91 | 29 and 115 | 0 | 166 | 25% |
+
+They then played the two whole sales with f52a0938. It moves leads by load, brakes admission later, has the old rule for ticks, and writes calls straight into their batches. It also had a compiler flag that slowed cold nodes and was removed afterwards.
+The nodes were given the flag that keeps the cache's machine code out. These are other machines than those of the first table, and their hosts withheld less, so **the two tables don't show what the code gained.** The limits are counted as above.
+
+| | The limit | Fleet C, with a loss of power | Fleet D, with payment's outage |
+|---|---|---|---|
+| Orders accepted in 1,200 s, of 30,000,000 | All | 29,697,104 | 29,840,170 |
+| Not placed; in doubt | 0; 0 | 302,813; 83 | 159,830; 0 |
+| The nodes' CPU for an order, µs | 26 | 235 | 243 |
+| Accept, as the median and the p99 in ms | 4.5 | 38 and 7,570 | 37 and 5,472 |
+| Read | 4 | 39 and 217 | 38 and 199 |
+| Settling before the fault | 16 | 147 and 3,686 | 132 and 1,557 |
+| The drain: half, 90% and all of the machines, in s | 5 | | 290, 325, 355 |
+| Computing, % of the cores | | 37.9 | 38.6 |
+| Sending: the loop's system calls, the tunnel and the kernel | | 30.1 | 30.2 |
+| Disk: its threads, and waiting for it | | 6.9 | 8.2 |
+| Waiting for the host | | 8.6 | 6.2 |
+| Waiting for requests or the next tick | | 16.4 | 16.8 |
+| Slow accepts on a node whose host withheld a fifth, as a share of all slow ones | | 8% | 4% |
+| On one with a third more orders than its share | | 33% | 18% |
+| On one whose compiler took a tenth | | 8% | 5% |
+| On the others | | 50% | 72% |
+
+In C one machine lost 35% of its core throughout, and seven in ten of the orders that were not placed belonged to one quarter of the customers. D had no bad machine, and was simply too full for a drain.
+
+## What stands in the way
+
+1. **An order costs nine times its roofline, and the profile is flat.** [No single lever](a-cold-core.md) that we know exceeds 5%. The loop took 192 to 196 µs here, against 162 to 166 for release 0.5.0 in its short runs. [The additions and the cache's profiles](cost-of-the-additions.md) explain most of that.
+2. **A quarter of each core goes to the tunnel and the kernel,** and ticks of 18 ms won back only three or four points of that.
+3. **The tail belongs to one or two machines in twelve, whose work can go to only two heirs.** More heirs cost more packets than they saved, in one run at saturation.
+4. **Admission turns orders away sooner than release 0.5.0 did.** [In overload](spikes-measured.md) it accepted about 60% as many.
+
+Next, play today's build beside 0.5.0 with and without `-XX:-AOTReplayTraining`, and find how many such machines do hold the limits. The two sales with TLS, a backup, an archive and old orders on whole machines are still to be run.

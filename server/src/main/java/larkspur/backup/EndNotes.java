@@ -9,9 +9,6 @@ import java.util.function.BooleanSupplier;
 import larkspur.backup.v1.BaseRef;
 import larkspur.backup.v1.ChainEnd;
 import larkspur.backup.v1.ChainState;
-import larkspur.backup.v1.LogSegment;
-import larkspur.engine.transactions.EventMarks;
-import larkspur.replication.RestoredStore;
 
 /**
  * Notes every few seconds how far a chain has got, since no segment shows that later ones are gone. The group's row tells the next leader, and a file
@@ -19,9 +16,6 @@ import larkspur.replication.RestoredStore;
  */
 final class EndNotes {
     private static final Duration PERIOD = Duration.ofSeconds(3);
-
-    /** A larger entry is not worth decoding. */
-    private static final int MOST_BYTES_OF_CLOCKS = 1024;
 
     private final Destination to;
     private final LedGroup group;
@@ -35,7 +29,8 @@ final class EndNotes {
     private boolean busy;
     private boolean lastWriteFailed;
 
-    private boolean hasUnmarkedWork;
+    /** The row's own entry is shipped too, and must not call for another. */
+    private long markedIndex;
 
     EndNotes(Destination to, LedGroup group, BooleanSupplier isLive) {
         this.to = to;
@@ -81,7 +76,7 @@ final class EndNotes {
             return;
         }
         notedNanos = to.loop().nanoTime();
-        mark(chain, segment);
+        mark(chain, segment, stored);
         if (busy) {
             return;
         }
@@ -99,23 +94,15 @@ final class EndNotes {
         });
     }
 
-    /** Call it with each segment that has been stored. */
-    void count(LogSegment segment) {
-        hasUnmarkedWork = hasUnmarkedWork || segment.getEntriesList().stream().anyMatch(EndNotes::isWork);
-    }
-
-    /** A mark is a write, which wakes a dormant group and has it save its clocks. If those called for another mark, it would never rest. */
-    private static boolean isWork(LogSegment.Entry entry) {
-        return entry.getBytes().size() > MOST_BYTES_OF_CLOCKS
-                || !RestoredStore.writesOnly(
-                        entry.getBytes(), key -> key.equals(StoreMark.KEY) || EventMarks.KEYS.contains(key));
-    }
-
-    /** From now on the group writes to no store that lacks this segment, which is the last that has been counted. */
-    void mark(Chain chain, long segment) {
-        if (hasUnmarkedWork && isLive.getAsBoolean() && group.fence().isWorking()) {
+    /** From now on the group writes to no store that lacks this segment. */
+    void mark(Chain chain, long segment, ChainState stored) {
+        if (isLive.getAsBoolean()
+                && group.fence().isWorking()
+                && stored.getLastWrite().getIndex() > markedIndex) {
             StoreMark.write(group.store(), to, chain, segment);
-            hasUnmarkedWork = false;
+            markedIndex = Long.MAX_VALUE;
+            group.store()
+                    .whenCommitted(() -> markedIndex = group.store().lastWrite().getIndex());
         }
     }
 

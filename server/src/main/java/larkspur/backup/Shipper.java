@@ -555,7 +555,7 @@ final class Shipper {
                             .complain("the last segment of %s is missing from %s. Is it mounted?"
                                     .formatted(group.id(), to.files()));
                     if (number > 0) {
-                        ends.mark(into, number - 1);
+                        ends.mark(into, number - 1, stored);
                     }
                     giveUpChain();
                 }
@@ -604,7 +604,6 @@ final class Shipper {
         busy = false;
         nextSegment++;
         ends.see(stored);
-        ends.count(segment);
         stored = segment.getState();
         coveredNanos = coveredThen;
         release();

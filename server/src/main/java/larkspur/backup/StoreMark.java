@@ -12,7 +12,7 @@ import larkspur.spi.Bytes;
  * written there would be hidden when the true store returned.
  */
 record StoreMark(LatestChain row) {
-    static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'b', 's'});
+    private static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'b', 's'});
 
     /** Empty if the group has never shipped to this store, or an operator has named the store anew since. */
     static Optional<StoreMark> read(Store group, Destination to) {

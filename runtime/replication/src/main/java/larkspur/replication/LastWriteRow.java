@@ -12,7 +12,7 @@ import larkspur.storage.Effect.Kind;
  * be all that a checkpoint has left there.
  */
 final class LastWriteRow {
-    static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'w'});
+    private static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'w'});
 
     private LastWriteRow() {}
 

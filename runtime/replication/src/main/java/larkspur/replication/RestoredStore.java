@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import larkspur.platform.Disk;
 import larkspur.replication.v1.Fork;
 import larkspur.storage.Corruption;
@@ -79,14 +78,6 @@ public final class RestoredStore implements AutoCloseable {
             }
         }
         return values;
-    }
-
-    /** Whether an entry writes nothing but these rows, beside the note of itself that each write has. */
-    public static boolean writesOnly(ByteString entry, Predicate<ByteString> keys) {
-        return entry.isEmpty()
-                || Effects.decode(entry).stream()
-                        .map(effect -> effect.key().toByteString())
-                        .allMatch(keys.or(LastWriteRow.KEY::equals));
     }
 
     /** Whether the entry forks a shard of this number or a higher one. */
