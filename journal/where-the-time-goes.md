@@ -148,7 +148,7 @@ Two new fleets of twelve, C and D, first ran three minutes of 647f109c and of re
 | D | Release 0.5.0 | 91 | 29 and 115 | 0 | 166 | 25% |
 
 They then played the two whole sales with f52a0938. It moves leads by load, brakes admission later, has the old rule for ticks, and writes calls straight into their batches. It also had a compiler flag that slowed cold nodes and was removed afterwards.
-The nodes were given the flag that keeps the cache's machine code out. These are other machines than those of the first table, and their hosts withheld less, so **the two tables don't show what the code gained.** The limits are counted as above.
+The nodes were given the flag that keeps the cache's machine code out. These are other machines than those of the first table, and their hosts withheld less, so **the two tables don't show what the code gained.** The limits are counted as above, and `verify` passed after both sales.
 
 | | The limit | Fleet C, with a loss of power | Fleet D, with payment's outage |
 |---|---|---|---|
