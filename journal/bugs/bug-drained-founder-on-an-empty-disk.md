@@ -21,6 +21,6 @@ in both, and every node hears the same. If it takes the caller's id in the first
 | Take it only after hearing no other founder for a while | None is heard in either run. Nor is one by the first founder of a new cluster, which may start long before `init` |
 | Let the directory remember that this founder was kept running | It may have been, in both |
 
-Only the operator knows which run it is. One start with `--join` says so, as the [runbook](../../docs/runbook.md#a-disk-is-lost) and the node's own `/readyz` tell. Undoing the refusal would trade this wait for wrong answers.
+Only the operator knows which run it is. One start with `--join` says so, as the [runbook](../../docs/lost-disks.md#a-disk-is-lost) and the node's own `/readyz` tell. Undoing the refusal would trade this wait for wrong answers.
 
 **Tests.** `LiveSettingsTest.withTheFoundersDrainedAndTheirDisksLostTheNodesThatJoinedChangeAKey`, and `IdentityTest.whileNoOtherFounderRunsItStaysOutUntilItJoins`. The simulated network has no handshake, so `Town` copies `Link`'s rule for it.

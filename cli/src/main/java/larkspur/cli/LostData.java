@@ -21,7 +21,7 @@ final class LostData {
             if (empty.stream().filter(id -> id < plan.founders()).count() == plan.founders()) {
                 throw new Failure(("the data folders of all founders in %s are empty, so they can't lead the way to"
                                 + " the nodes that joined. Put the folders back, or start each founder with"
-                                + " `larkspur node --join` (\"All disks are lost\" in docs/runbook.md)")
+                                + " `larkspur node --join` (\"All disks are lost\" in docs/lost-disks.md)")
                         .formatted(dir));
             }
             return;

@@ -114,7 +114,7 @@ record RecoveryProgress(JsonNode json) {
             case "needs_settings" ->
                 "Give each its latest value with `larkspur settings NAME=VALUE`, and run this again";
             case "needs_known_adapter" ->
-                "List one of them again. If all are lost for good, give one successor its predecessor's id, as docs/providers.md says";
+                "List one of them again. If all are lost for good, give one successor its predecessor's id, as docs/regions.md says";
             case "needs_whole_restore" -> "Stop the nodes, and do so";
             default -> "The nodes keep trying, and this command follows them again";
         };

@@ -429,7 +429,7 @@ final class UpCommand implements Callable<Integer> {
         if (!stale.isEmpty() && needsRestart) {
             out.printf(
                     "The new options are stored. To apply them, restart %s one at a time (\"Rolling restart\" in"
-                            + " docs/deploy.md), or all at once: `larkspur down`, then this command again.%n",
+                            + " docs/machines.md), or all at once: `larkspur down`, then this command again.%n",
                     stale);
         }
     }

@@ -41,7 +41,7 @@ public enum Alarm {
     SHARD_SILENT(CRITICAL, "runbook.md#replica-not-ready"),
     NO_LEADER(CRITICAL, "runbook.md#replica-not-ready"),
     REPLICA_NOT_READY(WARNING, "runbook.md#replica-not-ready"),
-    REPLICA_DAMAGED(CRITICAL, "runbook.md#rows-are-damaged"),
+    REPLICA_DAMAGED(CRITICAL, "lost-disks.md#rows-are-damaged"),
     COPY_MISSING(WARNING, "runbook.md#node-down"),
     COPIES_SHARE_MACHINE(WARNING, "cluster.md#placement"),
 

@@ -43,7 +43,7 @@ final class SoleWitness {
                 .map(nodes -> "Only nodes " + nodes
                         + " can say whether this node's folder is the latest, so it takes no part. Make sure"
                         + " that it is on its own folder and that no earlier machine of any node still runs. Then create"
-                        + " one-peer/release in its data folder. See \"One peer is left\" in docs/runbook.md.");
+                        + " one-peer/release in its data folder. See \"One peer is left\" in docs/lost-disks.md.");
     }
 
     private void look() {
