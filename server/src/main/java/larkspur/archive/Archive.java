@@ -242,6 +242,11 @@ public final class Archive {
 
     /** Passes on a reply that has a look-up, with what it needs from the archive. */
     public void complete(int shard, Request request, Reply reply, Consumer<Reply> then) {
+        if (reply.getLookup().getSlicesCount() == 0 && (request.hasList() || reply.hasKeySearch())) {
+            // It takes no room in the budget, which other look-ups fill while the archive hangs.
+            then.accept(Recalled.complete(request, reply, List.of()));
+            return;
+        }
         Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
         if (reader == null) {
             reads.complain("the cluster has an archive, and its settings name none with --archive");

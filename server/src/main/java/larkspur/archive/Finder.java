@@ -26,15 +26,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds archived orders. It says that there are none only after it has read, intact, every block that could name one. */
 final class Finder {
-    /** About 50 KiB each. */
-    private static final int REMEMBERED_BLOCKS = 512;
+    /** About 400 bytes each. Blocks are not counted, since the roots of many shards' small indexes have only a few entries each. */
+    private static final int REMEMBERED_ENTRIES = 1 << 16;
 
     private final StoreWorker.Work<ObjectStore> currentStore;
     private final Consumer<SweepBatch.File> onFallback;
     private final OrderFiles orderFiles = new OrderFiles();
 
     /** Blocks above the leaves, the least recently used first. */
-    private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
+    private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Guarded by {@link #branches}. */
+    private int rememberedEntries;
 
     Finder(StoreWorker.Work<ObjectStore> currentStore) {
         this(currentStore, _ -> {});
@@ -139,7 +142,7 @@ final class Finder {
                 () -> onFallback.accept(new SweepBatch.File(files, block.getFile())));
     }
 
-    /** Whether the remembered blocks alone show that there are no such orders, as for most lists. It never blocks. */
+    /** Whether the remembered blocks alone show that there are no such orders. It never blocks. */
     boolean rulesOut(Lookup lookup) {
         List<Place> missed = new ArrayList<>();
         ShardFiles.Source memory = place -> {
@@ -197,9 +200,11 @@ final class Finder {
         block = indexes.read(place);
         if (block.getFirst().getPlace().getFile().isEmpty()) {
             synchronized (branches) {
-                branches.put(place, block);
-                if (branches.size() > REMEMBERED_BLOCKS) {
-                    branches.pollFirstEntry();
+                if (branches.putIfAbsent(place, block) == null) {
+                    rememberedEntries += block.size();
+                }
+                while (rememberedEntries > REMEMBERED_ENTRIES) {
+                    rememberedEntries -= branches.pollFirstEntry().getValue().size();
                 }
             }
         }

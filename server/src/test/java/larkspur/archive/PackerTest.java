@@ -83,6 +83,20 @@ class PackerTest {
     }
 
     @Test
+    void theRootsOfManyShardsAreAllRemembered() throws IOException {
+        Finder finder = new Finder(() -> objectStore);
+        List<Lookup> lookups = new ArrayList<>();
+        for (int shard = 0; shard < 1000; shard++) {
+            slices.put(Bytes.of(-1), Slice.newBuilder().setTo(Bytes.of(-1)).build());
+            pack(1);
+            ByteString prefix = OrderRef.prefixOf("stranger");
+            lookups.add(lookup(prefix, Bytes.after(prefix), 10));
+            assertThat(find(finder, lookups.getLast())).isEmpty();
+        }
+        assertThat(lookups).allMatch(finder::rulesOut);
+    }
+
+    @Test
     void aFlippedBitACutOrALostFileIsNeverAWrongAnswer() throws IOException {
         pack(30);
         pack(5);

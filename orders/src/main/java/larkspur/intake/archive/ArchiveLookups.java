@@ -25,7 +25,7 @@ import larkspur.spi.Transaction;
 public final class ArchiveLookups {
 
     /** So a cluster has at most 17 million such rows, however many customers it has. */
-    private static final int DEPARTURES_KEY_BYTES = 3;
+    static final int DEPARTURES_KEY_BYTES = 3;
 
     private ArchiveLookups() {}
 
@@ -62,7 +62,25 @@ public final class ArchiveLookups {
         return lookup(tx, ByteString.EMPTY, OrderKeys.END, 0);
     }
 
+    /**
+     * For those of a customer's orders that the nodes lack. It names no slice if none has left them, and so costs the store no call.
+     *
+     * @param from empty for the newest
+     */
+    public static Lookup ofCustomer(Transaction tx, String customer, ByteString from, int limit) {
+        ByteString prefix = OrderRef.prefixOf(customer);
+        ByteString first = from.isEmpty() ? prefix : from;
+        // A recovery may withhold the reply by its range, so even then there is a lookup.
+        return Provenance.mayHaveLeft(tx, prefix)
+                ? lookup(tx, first, Bytes.after(prefix), limit)
+                : withoutSlices(tx, first, Bytes.after(prefix), limit).build();
+    }
+
     public static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
+        return withoutSlices(tx, from, to, limit).addAllSlices(overlapping(tx, from, to)).build();
+    }
+
+    private static Lookup.Builder withoutSlices(Transaction tx, ByteString from, ByteString to, int limit) {
         Catalog catalog = Tables.CATALOG.get(tx);
         Lookup.Builder lookup = Lookup.newBuilder();
         if (catalog.getLossEdition() > 0
@@ -80,9 +98,7 @@ public final class ArchiveLookups {
                 .setLimit(limit)
                 .setStampLead(stampLeadIn(catalog))
                 .setTimeline(tx.timeline())
-                .setVersionRange(Versions.range(tx))
-                .addAllSlices(overlapping(tx, from, to))
-                .build();
+                .setVersionRange(Versions.range(tx));
     }
 
     public static StampLead stampLeadIn(Catalog catalog) {

@@ -1,6 +1,7 @@
 package larkspur.intake.archive;
 
 import com.google.protobuf.ByteString;
+import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.BatchPage;
@@ -11,6 +12,8 @@ import larkspur.intake.v1.Departures;
 import larkspur.intake.v1.Editions;
 import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.Restore;
+import larkspur.platform.Feature;
+import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /**
@@ -87,10 +90,42 @@ final class Provenance {
         }
         ByteString customers = ArchiveLookups.departuresKeyOf(copy.getKey());
         Departures before = Tables.DEPARTURES.getOrEmpty(tx, customers);
-        Departures after = including(edition, before, catalog.getLossEdition());
+        Departures after = including(edition, before, catalog.getLossEdition())
+                .setCustomers(customersWith(tx, copy.getKey(), before))
+                .build();
         if (!after.equals(before)) {
             Tables.DEPARTURES.put(tx, customers, after);
         }
+    }
+
+    /**
+     * Whether an order of the customer with this key may have left the nodes. If none has, the archive can have only copies that the
+     * nodes' own rows hide.
+     */
+    static boolean mayHaveLeft(Transaction tx, ByteString key) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        if (!catalog.hasNotedSinceEdition() || catalog.getNotedSinceEdition() > 0) {
+            return true;
+        }
+        Departures departures = Tables.DEPARTURES.get(tx, ArchiveLookups.departuresKeyOf(key));
+        return departures != null && covers(departures, key);
+    }
+
+    private static boolean covers(Departures departures, ByteString key) {
+        ByteString customers = departures.getCustomers();
+        return customers.isEmpty()
+                || IntStream.range(0, customers.size())
+                        .anyMatch(at -> customers.byteAt(at) == key.byteAt(ArchiveLookups.DEPARTURES_KEY_BYTES));
+    }
+
+    /** A row that was begun without its customers never gets them, since its first ones are unknown. */
+    private static ByteString customersWith(Transaction tx, ByteString key, Departures before) {
+        boolean adds = before.getSpansCount() == 0
+                ? Feature.DEPARTED_CUSTOMERS.isOnAt(tx.clusterVersion())
+                : !covers(before, key);
+        return adds
+                ? before.getCustomers().concat(Bytes.ofByte(key.byteAt(ArchiveLookups.DEPARTURES_KEY_BYTES)))
+                : before.getCustomers();
     }
 
     /** Whether the order has not left the nodes with a later copy since this one was looked up. Other orders' batches don't count. */
@@ -116,7 +151,7 @@ final class Provenance {
     }
 
     /** No span grows across a loss, which would then seem to have touched these customers. */
-    private static Departures including(long edition, Departures before, long lossEdition) {
+    private static Departures.Builder including(long edition, Departures before, long lossEdition) {
         Departures.Builder after = before.toBuilder();
         int last = before.getSpansCount() - 1;
         if (last >= 0 && before.getSpans(last).getLast() > lossEdition) {
@@ -125,6 +160,6 @@ final class Provenance {
         } else if (last < 0 || before.getSpans(last).getLast() != edition) {
             after.addSpansBuilder().setFirst(edition).setLast(edition);
         }
-        return after.build();
+        return after;
     }
 }

@@ -3,7 +3,6 @@ package larkspur.intake.keys;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
-import larkspur.events.OrderRef;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.storefront.Storefront;
@@ -43,10 +42,9 @@ public final class KeySearches {
         if (search.getFoundNothing()) {
             return Optional.empty();
         }
-        ByteString prefix = OrderRef.prefixOf(order.getCustomer());
-        ByteString from = search.getSearchedThrough().isEmpty() ? prefix : Bytes.next(search.getSearchedThrough());
+        ByteString from = search.getSearchedThrough().isEmpty() ? ByteString.EMPTY : Bytes.next(search.getSearchedThrough());
         return Optional.of(
-                goOn(search.toBuilder()).setLookup(ArchiveLookups.lookup(tx, from, Bytes.after(prefix), PAGE + 1)));
+                goOn(search.toBuilder()).setLookup(ArchiveLookups.ofCustomer(tx, order.getCustomer(), from, PAGE + 1)));
     }
 
     /**

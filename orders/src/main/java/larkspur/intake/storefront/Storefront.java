@@ -233,10 +233,9 @@ public final class Storefront {
         if (!ArchiveLookups.reach(tx, oldest)) {
             return page(request, orders);
         }
-        ByteString prefix = OrderRef.prefixOf(request.getCustomer());
         return Reply.newBuilder()
                 .setOrders(OrderPage.newBuilder().addAllOrders(orders))
-                .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
+                .setLookup(ArchiveLookups.ofCustomer(tx, request.getCustomer(), from, wanted));
     }
 
     /** The page gets a cursor only if the list has an order that doesn't fit into it. */

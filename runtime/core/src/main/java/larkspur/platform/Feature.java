@@ -47,6 +47,8 @@ public enum Feature {
     LASTING_ERASURES(6),
     /** A shard keeps the place of its archive's sweep, and a summary of each file by which erasures skip it. */
     ARCHIVE_BOOKMARKS(6),
+    /** A shard notes which customers have archived orders. An earlier release would archive more and leave the note as it was. */
+    DEPARTED_CUSTOMERS(6),
     /** Replicas seal finished orders and their keys into files that they share. */
     SEALED_FILES(6),
     /** A silent voter leaves its group for a learner that gets no data. An earlier release would send it some, and delete the voter's replica. */
