@@ -26,7 +26,8 @@ class DeparturesTest {
 
     @Test
     void customersWhoShareARowAreToldApart() {
-        assertThat(OrderRef.prefixOf(NEIGHBOUR).substring(0, 3)).isEqualTo(OrderRef.prefixOf(ADA).substring(0, 3));
+        assertThat(OrderRef.prefixOf(NEIGHBOUR).substring(0, 3))
+                .isEqualTo(OrderRef.prefixOf(ADA).substring(0, 3));
         archiveAnOrderOf(ADA);
         assertThat(needsFiles(ADA)).isTrue();
         assertThat(needsFiles(NEIGHBOUR)).isFalse();

@@ -77,7 +77,9 @@ public final class ArchiveLookups {
     }
 
     public static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
-        return withoutSlices(tx, from, to, limit).addAllSlices(overlapping(tx, from, to)).build();
+        return withoutSlices(tx, from, to, limit)
+                .addAllSlices(overlapping(tx, from, to))
+                .build();
     }
 
     private static Lookup.Builder withoutSlices(Transaction tx, ByteString from, ByteString to, int limit) {

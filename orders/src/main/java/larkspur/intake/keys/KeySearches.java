@@ -42,7 +42,8 @@ public final class KeySearches {
         if (search.getFoundNothing()) {
             return Optional.empty();
         }
-        ByteString from = search.getSearchedThrough().isEmpty() ? ByteString.EMPTY : Bytes.next(search.getSearchedThrough());
+        ByteString from =
+                search.getSearchedThrough().isEmpty() ? ByteString.EMPTY : Bytes.next(search.getSearchedThrough());
         return Optional.of(
                 goOn(search.toBuilder()).setLookup(ArchiveLookups.ofCustomer(tx, order.getCustomer(), from, PAGE + 1)));
     }

@@ -47,7 +47,10 @@ class ArchiveTrafficTest {
         Shop.run(shop -> {
             archiveSomeOrders(shop);
             shop.splitTo(2 * shop.world.plan.shards());
-            shop.world.plan.founders().forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.HANGING));
+            shop.world
+                    .plan
+                    .founders()
+                    .forEach(node -> shop.world.objectStores.begin(node, ObjectStores.Trouble.HANGING));
 
             assertThat(readsOfList(shop, NEIGHBOUR, 20, 0)).isZero();
 
