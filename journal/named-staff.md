@@ -25,5 +25,5 @@ Replicating it would have made the view depend on the groups that it is meant to
 ## Where to go on
 
 - Nodes could fetch the keys and propose them as the setting, which would spare the timer.
-- A list of the orders that are in a wait, by its name. Only the search example has one.
+- The dispatch and an erasure in an order's timeline. An order stores one bit for each, and no time or author. A time for the dispatch would add bytes to every order, and a line without one could be false: the bit is also clear after a dismissal, and for an order of cluster version 5. An erasure's time and author are in `/v1/actions`.
 - A limit on the amount that a `refund` scope may return.

@@ -38,3 +38,8 @@ The first row's own spread is 9%, so only the last row stands out. At this low r
 | A dead collector put the SDK's stack traces into the log, and no metric showed it | One line, and `larkspur_spans_total` |
 
 conda-forge's Jaeger is 1.31, which takes no OTLP, so no running collector has received these spans. Spans that the full queue drops are not counted.
+
+## A search for secrets
+
+A cluster ran at the log level `DEBUG`, with a webhook, a receiver of spans and staff tokens. Its 15 sampled orders had marked cards and addresses, and met a decline, a second card, a challenge, a new address, a refund, a poison handler, four kinds of fault at each provider, a replay and an erasure.
+Two orders were malformed, two requests had bad credentials, both receivers answered 500 for a while, and a key was added. No API key, secret, token, card, idempotency key or part of an address was in the 100 kB of webhooks, the 46 kB of spans, the nodes' logs or one node's metrics. The customer's id was in the webhooks alone, as it should be.
