@@ -963,7 +963,7 @@ A gap here is one that the checker's code allows. None is known to hide a bug.
 |---|---|---|---|
 | The outside check, P13: a lost address | Any unasked cancellation of an order with a request for a new address between a copy and its restore. The request may have been refused, the order may be booked, and the cancellation may come before the restore | Only for an order that is not booked, after the restore | **Tightened.** The request must not have been refused, no booking may stand at the restore, and the answer must come after it. A forgotten amendment that got 409 now keeps its answer in the record, since it would otherwise count as unanswered. `test_amendments.py` has the three cases |
 | The outside check, D23 | An order that is cancelled with `wait_timed_out` although its amending pass got 202. P13 leaves that to D23, which looks only at plain passes. D25 covers it only for a shortage | No | **Tightened.** An amending pass counts as a pass, also in the probe "a restore lost a pass". `test_waits.py` and `test_amendments.py` each have a case. Left: the scenario's amending shoppers have no wait of their own that cancels, so only a shortage puts this to the test |
-| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | **Tightened in part.** A declined renewal needs a hold near its end, an expired one, or a replay that was asked for, and `test_checkouts.py` has the case. Left: the rule that no `void` may precede the restore failed two orders in seed 2 of `waits`, which [seems to be a bug](open-bugs.md). It waits as `no-restore-excuses-a-voided-challenge.patch` in `experiments/unfinished` |
+| The outside check, D24 | A wrong rejection of a challenge before the restore, unless a shopper saw it before the copy. And a decline after `authorized`, with no cause for a renewal | Only a rejection by the recovery, and a renewal's decline | **Tightened.** A declined renewal needs a hold near its end, an expired one, or a replay that was asked for, and `test_checkouts.py` has the case. The rule that no `void` may precede the restore found [a bug](bugs/bug-restore-invents-a-decline.md). Since its fix a restore excuses nothing here |
 | `verify`, P6 | A pass that got 202 and is then lost, if the order had been through a recovery and every answer that showed the pass also showed it called off. A pass that has taken effect now gets 202 on a cancelled order, so that can happen | No. An answered pass outlasts any restore, and no page says that `passed` can become `closed` | **Tightened**, also in the simulation's judge of forgotten answers. A wait with a pass that got 202 must stay `passed`, and `LatePassTest` has the case. A late pass that never got 202 may still go back to `closed`, which the guide to waits now states |
 | `verify`, P35: a repeated pass | Once the address is gone, a repeat with other quantities or adjustments may get 202 | Only the address goes uncompared | **Tightened.** Another request for that wait, sent before the repeat was answered, must be equal but for its address. `JudgeTest` has the case |
 | `verify`, P35: a missing address | A new address may vanish on any order whose version names a timeline above 0, even if its pass came after the last recovery. P31 does not judge that case either | Only after a restore to a time before the pass | **Tightened.** The answer must name a later timeline than the pass's first 202. `JudgeTest` has the case. Left: if only repeats got 202, or a restore has forgotten the first, any timeline above 0 still excuses it. P31 is unchanged |
@@ -1019,3 +1019,14 @@ The checkers also excuse three things that only the guides had stated, and that 
 ## An idle shard's calls to its backup
 
 `BackupTrafficTest` is now two tests with the same limits. The one about rest is expected to fail, since [its cure was taken back](incremental-bases.md#calls-to-the-store). Nobody else has read this change.
+
+## A recovery rejects only on proof
+
+These follow [that fix](bugs/bug-restore-invents-a-decline.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `CheckoutTest.aRestoreRejectsAndVoidsAnOpenChallenge`, `StripeAdapterIT`, `ShoppersIT` | After a restore they expect an open challenge's order to be parked, or cancelled if it was lost, where they expected `rejected`. They still demand the void | No card had declined it |
+| The outside check, D24 | **Stricter.** No restore excuses a rejection | The same |
+| `verify`, P34 | **Stricter.** On every timeline, a challenge that did not fail rejects its order only after a `resume` at its timeout | It had skipped every order that a recovery rejected |
+| The simulation's `Closing` | **Wider in one way, narrower in another.** If a restore may have lost the shopper's card, its operator also dismisses a failed charge, and cancels an order that is stuck at payment. In every such case the dead letter must now say that it has no token | Seed 448009752586 met the stated limit with a confirmed order. No replay without a card can pay for it |

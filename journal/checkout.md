@@ -34,14 +34,14 @@ The first design had intake reject the order at the timeout. Two races ruled tha
 So intake asks one question at a time, and the timeout only asks the last. The order is rejected if that answer is still `action_required`. The providers' records then always show whether the order went on, and no note is needed.
 The price is that a challenge outlasts its timeout while payment is down.
 
-A recovery rejects every order whose last authorization did not hold. It can't tell a wait that was still open from one that had timed out, and the shopper has left after a restore anyway.
+A recovery at first rejected every order whose last authorization did not hold, which was [a bug](bugs/bug-restore-invents-a-decline.md). The last question's key now says that it is the last.
 Its first version never looked at such an order unless a call was newer than the copy, so a wait that had timed out was open again. A small table now lists the orders that wait for a shopper.
 A look-up doesn't say which authorization a `resume` was of, so the resume's key spells that.
 
 ## Another card
 
 No note can hold a token. So the request is answered only once the card's authorization has an outcome, as an operator's replay with a new card is.
-A copy from before the new card still has the old token, and a renewal would have charged the card that the shopper replaced. Recovery therefore drops a token unless the step's state is of the hold that stands.
+A copy from before the new card still has the old token, and a renewal would have charged the card that the shopper replaced. The new card's first key therefore names it, and a recovery drops any other token.
 
 ## How it was checked
 
@@ -53,7 +53,7 @@ A copy from before the new card still has the old token, and a renewal would hav
 
 ## Not built
 
-- The outside check has challenges only in its scenario `waits`. For the other scenarios its judge must learn that such an order is neither moving nor stuck during an outage, and that a restore rejects it.
+- The outside check has challenges only in its scenario `waits`. For the other scenarios its judge must learn that such an order is neither moving nor stuck during an outage.
 - A renewal opens no wait, since no shopper is there. The contract left that open.
 - Bank transfers, which move money without a hold.
 - `check-provider` can't pass a challenge, so it checks only an open and a voided one. The Stripe adapter has met only the fake.

@@ -2,7 +2,7 @@
 
 import unittest
 
-from outside.record import Record
+from outside.record import Record, Restore
 
 from .story import call, entry, honest_record
 from .test_judge import judge
@@ -44,6 +44,13 @@ class CheckoutsTest(unittest.TestCase):
 
     def test_a_passed_challenge_is_no_decline(self) -> None:
         self.assertIn("counted as declined", stories(declined_record("tok_challenge_pass_1", 6.1)))
+
+    def test_a_restore_excuses_no_rejection(self) -> None:
+        for voided_at in (45, 51):
+            record = declined_record("tok_challenge_pass_1")
+            record.restores.append(Restore(40, 50, 50.5))
+            record.ledger.append(entry("bad", "void", voided_at, undone=[30]))
+            self.assertIn("counted as declined", stories(record))
 
     def test_a_renewal_that_is_declined_needs_a_cause(self) -> None:
         record = declined_record("tok_challenge_pass_1")

@@ -6,15 +6,6 @@ from .evidence import Evidence, Order
 from .verdicts import Verdicts
 
 
-def _was_open_at_a_restore(evidence: Evidence, order: Order) -> bool:
-    """A recovery rejects such an order, unless the provider had told the nodes that its payment holds."""
-    return any(
-        order.sent < restore.restored_at < order.first("authorized")
-        and not any(seen.view.status == "rejected" and seen.end < restore.copied_at for seen in order.sightings)
-        for restore in evidence.record.restores
-    )
-
-
 def _had_its_renewal_declined(evidence: Evidence, order: Order) -> bool:
     declined = order.first("declined")
     had_a_cause = order.own_replays(declined) > 0 or evidence.asked("replay", order) < declined
@@ -31,7 +22,7 @@ def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -
         verdicts.expect("D24", not early, "goods were reserved before the payment held", *story)
         if order.audited.reason != "payment_declined":
             continue
-        if _had_its_renewal_declined(evidence, order) or _was_open_at_a_restore(evidence, order):
+        if _had_its_renewal_declined(evidence, order):
             continue
         verdicts.expect("D24", "_pass_" not in token, "a challenge that was passed counted as declined", *story)
         if "_fail_" not in token:

@@ -69,7 +69,7 @@ class ShoppersIT {
             putFoldersBack();
             cluster.run("recover", "--replay").succeeded();
             for (Visit visit : idle) {
-                visit.requireCheckoutsRejected();
+                visit.endRestoredCheckouts();
                 visit.amend();
                 visit.requireAmended();
             }
@@ -171,14 +171,13 @@ class ShoppersIT {
             assertThat(shop.read(inGrace).path("ship_to").toString()).doesNotContain("High Street");
         }
 
-        /** A recovery ends the checkouts that were open. */
-        void requireCheckoutsRejected() throws IOException, InterruptedException {
-            for (JsonNode order : List.of(challenged, declined)) {
-                shop.awaitField(order, "status", "rejected");
-            }
+        /** A recovery voids a challenge, and the replay starts another. It ends a wait for a card. */
+        void endRestoredCheckouts() throws IOException, InterruptedException {
+            await().atMost(Run.PATIENCE).untilAsserted(() -> assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void", "authorize"));
+            shop.change(challenged, "cancel", "{}");
             shop.awaitField(challenged, "hold", "none");
-            assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void");
 
+            shop.awaitField(declined, "status", "rejected");
             assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}"))
                     .isEqualTo(409);
         }

@@ -295,9 +295,10 @@ class StripeAdapterIT {
             shell("rm -r cluster/data/node-* && cp -a backup/* cluster/data");
             cluster.run("restore").succeeded();
             startNodes();
-            cluster.run("recover", "--replay").succeeded();
+            cluster.run("recover").succeeded();
+            shop.awaitField(copied, "reason", "restored");
+            shop.awaitField(lost, "status", "cancelled");
             for (JsonNode order : List.of(copied, lost)) {
-                shop.awaitField(order, "status", "rejected");
                 shop.awaitField(order, "hold", "none");
             }
             requireExpectedMoney();

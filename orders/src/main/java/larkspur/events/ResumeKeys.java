@@ -6,31 +6,37 @@ import larkspur.events.Operation.Result;
 import larkspur.spi.CallKey;
 import larkspur.spi.v1.Verdict;
 
-/** A resume's key names the authorization that it asks about, since a look-up doesn't. */
+/** A resume's key names the authorization that it asks about, since a look-up doesn't, and says whether the shopper's time was up. */
 public final class ResumeKeys {
+    private static final String LAST = "-last";
+
     private ResumeKeys() {}
 
-    public static CallKey of(CallKey authorization, long round) {
-        return new CallKey(prefixOf(authorization) + round, 1, "");
+    public static CallKey of(CallKey authorization, long round, boolean last) {
+        return new CallKey(prefixOf(authorization) + round + (last ? LAST : ""), 1, "");
     }
 
     public static boolean isAbout(CallKey resume, CallKey authorization) {
         return resume.series().startsWith(prefixOf(authorization));
     }
 
-    /** These calls without their resumes. An authorization that one has found to hold has that verdict in place of its own. */
+    /** These calls, in which an authorization that a resume has found to hold has that verdict in place of its own, and of the resume. */
     public static List<Verdict> resolved(String order, List<Verdict> calls) {
         return calls.stream()
-                .filter(call -> !call.getOperation().equals(Operation.RESUME.word()))
-                .map(call -> Result.ACTION_REQUIRED.isIn(call) ? outcomeOf(order, call, calls) : call)
+                .filter(call -> !(isResume(call) && Result.AUTHORIZED.isIn(call)))
+                .map(call -> Result.ACTION_REQUIRED.isIn(call) && !isResume(call) ? outcomeOf(order, call, calls) : call)
                 .toList();
     }
 
+    /** Whether a resume has found this challenge failed, or still open when the shopper's time was up. Nothing else rejects its order. */
+    public static boolean showFailureOf(String order, Verdict challenge, List<Verdict> calls) {
+        return resumesOf(order, challenge, calls).stream()
+                .anyMatch(resume -> Result.DECLINED.isIn(resume)
+                        || (Result.ACTION_REQUIRED.isIn(resume) && resume.getKey().contains(LAST + "-")));
+    }
+
     private static Verdict outcomeOf(String order, Verdict asked, List<Verdict> calls) {
-        CallKey key = CallKey.parse(asked.getKey(), order, Operation.AUTHORIZE);
-        List<Verdict> answers = calls.stream()
-                .filter(call -> isAbout(CallKey.parse(call.getKey(), order, Operation.RESUME), key))
-                .toList();
+        List<Verdict> answers = resumesOf(order, asked, calls);
         Optional<Verdict> hold =
                 answers.stream().filter(Result.AUTHORIZED::isIn).findFirst();
         String code = answers.stream()
@@ -41,6 +47,17 @@ public final class ResumeKeys {
         return hold.map(found -> asked.toBuilder().setResult(found.getResult()).setExpiresAt(found.getExpiresAt()))
                 .orElseGet(() -> asked.toBuilder().setCode(code))
                 .build();
+    }
+
+    private static List<Verdict> resumesOf(String order, Verdict challenge, List<Verdict> calls) {
+        CallKey key = CallKey.parse(challenge.getKey(), order, Operation.AUTHORIZE);
+        return calls.stream()
+                .filter(call -> isAbout(CallKey.parse(call.getKey(), order, Operation.RESUME), key))
+                .toList();
+    }
+
+    private static boolean isResume(Verdict call) {
+        return call.getOperation().equals(Operation.RESUME.word());
     }
 
     private static String prefixOf(CallKey authorization) {

@@ -1,15 +1,18 @@
 package larkspur.step;
 
 import larkspur.events.CallRequest;
+import larkspur.events.CardKeys;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ShopperNeeded;
+import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.ResumeKeys;
 import larkspur.events.v1.Reason;
 import larkspur.spi.Call;
+import larkspur.spi.CallKey;
 import larkspur.spi.v1.Verdict;
 import larkspur.step.Phase.Calling;
 import larkspur.step.Phase.Parked;
@@ -50,11 +53,11 @@ record Challenging(StepWork work, OpenStep step) {
         step.publish(step.replay, event);
     }
 
-    void ask(long round) {
+    void ask(long round, boolean last) {
         Call waiting = waiting();
         if (waiting != null) {
             step.submit(step.newCall(
-                    Operation.RESUME, CallRequest.toUndo(waiting.key()), ResumeKeys.of(waiting.key(), round)));
+                    Operation.RESUME, CallRequest.toUndo(waiting.key()), ResumeKeys.of(asListed(waiting), round, last)));
         }
     }
 
@@ -93,7 +96,7 @@ record Challenging(StepWork work, OpenStep step) {
             return;
         }
 
-        Call call = withCard(next, token).inReplay(step.replay);
+        Call call = withCard(next.withKey(CardKeys.naming(next.key(), token)), token).inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);
             if (reversing.refused() != null) {
@@ -115,7 +118,13 @@ record Challenging(StepWork work, OpenStep step) {
 
     private @Nullable Call askedAbout(Call resume) {
         Call waiting = waiting();
-        return waiting != null && ResumeKeys.isAbout(resume.key(), waiting.key()) ? waiting : null;
+        return waiting != null && ResumeKeys.isAbout(resume.key(), asListed(waiting)) ? waiting : null;
+    }
+
+    /** A key that a recovery has left open counts as the one before its timeline's first, but a look-up shows it as it was spelt. */
+    private CallKey asListed(Call authorization) {
+        String order = new OrderRef(step.subject.key()).id();
+        return CallKey.parse(authorization.key().text(order, Operation.AUTHORIZE), order, Operation.AUTHORIZE);
     }
 
     /** The authorization that waits for its shopper, unless the order is being cancelled. */

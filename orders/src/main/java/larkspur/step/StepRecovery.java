@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import larkspur.events.CallRequest;
+import larkspur.events.CardKeys;
 import larkspur.events.Events;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent.OrderRecovered;
@@ -111,11 +112,7 @@ final class StepRecovery implements Recoverable {
             work.publish(recovered);
             OpenStep step = new OpenStep(rules, layout, work);
             String newToken = newToken(step, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
-            String token = takeToken(step, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
-            if (outcome.getCardReplaced()
-                    && !isOwn(step, keyOf(step, outcome.getPlans(rules.step().getNumber())))) {
-                token = "";
-            }
+            String token = takeToken(step, outcome, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
             replace(step, outcome, newToken.isEmpty() ? token : newToken, !newToken.isEmpty());
         }
     }
@@ -235,8 +232,12 @@ final class StepRecovery implements Recoverable {
         return firstOf(Stream.concat(dropped, parked));
     }
 
-    /** Also removes the order's parked events. */
-    private String takeToken(OpenStep step, Stream<String> dropped) {
+    /** Never that of a card which has been replaced. It also removes the order's parked events. */
+    private String takeToken(OpenStep step, RecoveryOutcome outcome, Stream<String> dropped) {
+        StepPlan plan = outcome.getPlans(rules.step().getNumber());
+        String latest = outcome.getLatestCard();
+        // A step that knows the last hold may also have a later card, which no key names yet.
+        boolean isUpToDate = latest.isEmpty() || (!plan.getKey().isEmpty() && isOwn(step, keyOf(step, plan)));
         Stream<String> inState = Stream.ofNullable(step.state)
                 .flatMap(state -> Stream.concat(
                         Stream.ofNullable(state.request()),
@@ -244,7 +245,7 @@ final class StepRecovery implements Recoverable {
                 .map(CallRequest::paymentToken);
         Stream<String> parked = step.tx.takeParked(step.subject.key()).stream()
                 .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));
-        return firstOf(Stream.of(inState, dropped, parked).flatMap(tokens -> tokens));
+        return firstOf(Stream.of(inState, dropped, parked).flatMap(tokens -> tokens).filter(token -> isUpToDate || CardKeys.nameOf(token).equals(latest)));
     }
 
     private String firstOf(Stream<String> tokens) {

@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.events.Acceptance;
+import larkspur.events.CardKeys;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Holds;
@@ -36,7 +37,6 @@ import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
-import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
 import larkspur.spi.Transaction;
@@ -329,7 +329,7 @@ final class RecoveredOrder {
 
     private void reachOpen(Step step) {
         reach(step);
-        if (step != Step.PAYMENT) {
+        if (step != Step.PAYMENT || ledger.openChallenge().isPresent()) {
             findHold(ledger.holdsMade() > 0 && ledger.isHoldReleased());
         }
     }
@@ -346,7 +346,7 @@ final class RecoveredOrder {
                 .findFirst()
                 .orElse(wasLeftStuck ? stored.reason : Restored.reason(order.tx()));
         boolean clean =
-                ledger.openCall().isEmpty() && ledger.standing(Effect.of(due)).isEmpty();
+                ledger.openCall().isEmpty() && ledger.live(Effect.of(due)).isEmpty();
         DeadLetters.file(order, due, reason, Restored.ERROR, true);
         order.changeUnseen(state -> state.reason = reason);
         if (due == Step.PAYMENT && clean && ledger.holdsMade() > 0) {
@@ -398,7 +398,7 @@ final class RecoveredOrder {
                 .setHoldExpiresAt(holdExpiresAt())
                 .setFree(state.free)
                 .setAmended(Amendments.forSteps(order))
-                .setCardReplaced(ledger.wasCardReplaced() && PaymentWaits.checkoutOf(order) != null)
+                .setLatestCard(CardKeys.latestIn(ledger.calls()))
                 .build()));
         // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do
         // on a new ending, but a service that has been added may act on it.

@@ -30,17 +30,16 @@ final class Ruling {
         if (ledger.hasNote(Decision.CANCELLED) || stored.status == Status.CANCELLED) {
             return Optional.of(new Fact.Cancelled(ledger.reasonOfCancellation()));
         }
-        if (ledger.isRefused(Effect.HOLD)) {
-            return ledger.latestAuthorization()
-                    .map(decline -> new Fact.Declined(decline.getReceipt(), decline.getCode()));
+        if (ledger.decline().isPresent()) {
+            return ledger.decline().map(decline -> new Fact.Declined(decline.getReceipt(), decline.getCode()));
         }
-        if (ledger.wasFoundSoldOut() && ledger.holdsMade() == 0) {
+        if (ledger.wasFoundSoldOut()) {
             return Optional.of(new Fact.SoldOut());
         }
-        if (ledger.isRefused(Effect.RESERVATION) || ledger.wasFoundSoldOut()) {
+        if (ledger.isOutOfStock()) {
             return Optional.of(new Fact.OutOfStock());
         }
-        if (ledger.isRefused(Effect.BOOKING)) {
+        if (ledger.isUndeliverable()) {
             return Optional.of(new Fact.Undeliverable());
         }
         // The only trace of a cancellation by release 0.1.0 or 0.2.0.

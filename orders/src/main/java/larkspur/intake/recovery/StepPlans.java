@@ -28,9 +28,9 @@ public final class StepPlans {
         this.ledger = ledger;
     }
 
-    /** The step acts on the latest effect that it has made, whatever has become of that. */
+    /** The step acts on the latest effect that it has made, whatever has become of that, or on a challenge that has followed it. */
     public void onLatest(Effect effect, Action action) {
-        put(effect, action, ledger.made(effect).map(Verdict::getKey).orElse(""));
+        put(effect, action, ledger.live(effect).or(() -> ledger.made(effect)).map(Verdict::getKey).orElse(""));
     }
 
     public void call(Effect effect) {
@@ -39,12 +39,12 @@ public final class StepPlans {
 
     /** An effect that stands is parked as a call in doubt, which is what it was to the shard. */
     public void park(Effect effect) {
-        put(effect, Action.PARK, ledger.standing(effect).map(Verdict::getKey).orElse(""));
+        put(effect, Action.PARK, ledger.live(effect).map(Verdict::getKey).orElse(""));
     }
 
     /** The step keeps its effect, if that stands, until an event has it undone. */
     public void keep(Effect effect) {
-        ledger.standing(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
+        ledger.live(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
     }
 
     /** An operator has settled these steps' undos by other means, so they are not sent again, and nothing waits for them. */
@@ -106,9 +106,7 @@ public final class StepPlans {
     }
 
     private Optional<String> toUndo(Effect effect) {
-        return ledger.openChallenge()
-                .filter(_ -> effect == Effect.HOLD)
-                .or(() -> ledger.standing(effect))
+        return ledger.live(effect)
                 .map(Verdict::getKey)
                 .or(() -> assumed.contains(effect) ? Optional.of("") : Optional.empty())
                 .filter(_ -> !dismissed.contains(effect));

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * Intake asks payment one thing at a time, and never ends the order while an answer is due. So the provider's records always show whether
- * the order went on, and a recovery can reject every order whose last authorization did not hold. No note is needed. See journal/checkout.md.
+ * the order went on, and whether a challenge failed or timed out. No note is needed. See journal/checkout.md.
  */
 public final class PaymentWaits {
     public static final String NAME = "payment";
@@ -183,7 +183,8 @@ public final class PaymentWaits {
                                 order.tx().elapsedMillis() >= payment.getWait().getDueMillis())
                         .clearWoken()
                         .setQuestions(payment.getQuestions() + 1));
-        order.publish(new ResumeWanted(order.state().waits.getPayment().getQuestions()));
+        PaymentWait asked = order.state().waits.getPayment();
+        order.publish(new ResumeWanted(asked.getQuestions(), asked.getAskedAtEnd()));
         Timeouts.set(order);
     }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A call is written as operation:result. An undo may add :reason, or :count for the tries in its key. */
+/** A call is written as operation:result. An undo may add :reason, or :count for the tries in its key. A resume adds :series. */
 class RulingTest {
     private static final String ORDER = "ord_1";
     private static final String BOOKED = "authorize:authorized reserve:reserved book:booked";
@@ -54,6 +54,9 @@ class RulingTest {
     @ParameterizedTest
     @CsvSource({
         "authorize:declined, Declined",
+        "authorize: authorize:declined, Declined",
+        "authorize:action_required resume:declined:-of1-r1, Declined",
+        "authorize:action_required resume:action_required:-of1-r1-last, Declined",
         BOOKED + " void:voided authorize:declined, Declined",
         BOOKED + " void:voided authorize:declined unbook:unbooked:3000001, Declined",
         "authorize:authorized reserve:out_of_stock, OutOfStock",
@@ -64,6 +67,23 @@ class RulingTest {
         assertThat(rule(Status.STUCK, calls))
                 .map(ending -> ending.getClass().getSimpleName())
                 .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "authorize:action_required",
+        "authorize:action_required void:voided",
+        "authorize:action_required resume:action_required:-of1-r1 void:voided",
+        "authorize:action_required resume::-of1-r1-last",
+        "authorize:action_required resume:action_required:-of1-r1-last resume:authorized:-of1-r1-last",
+        "authorize:action_required resume:declined:-of1-r1 void:voided authorize:action_required",
+        "authorize:declined authorize:",
+        "authorize:authorized void:voided authorize:action_required",
+        "check:out_of_stock authorize:",
+        "check:out_of_stock authorize:authorized"
+    })
+    void nothingIsRejectedUnlessTheRecordsProveIt(String calls) {
+        assertThat(rule(Status.STUCK, calls)).isEmpty();
     }
 
     @Test
@@ -151,11 +171,12 @@ class RulingTest {
         for (String call : calls.isEmpty() ? List.<String>of() : List.of(calls.split(" "))) {
             String[] parts = (call + ":").split(":", -1);
             boolean counted = parts[2].matches("[0-9]+");
+            String series = parts[2].startsWith("-") ? parts[2] : "";
             verdicts.add(Verdict.newBuilder()
                     .setOperation(parts[0])
                     .setResult(parts[1])
-                    .setKey(ORDER + "-" + parts[0] + "-try" + (counted ? parts[2] : verdicts.size() + 1))
-                    .setReason(counted ? "" : parts[2])
+                    .setKey(ORDER + "-" + parts[0] + series + "-try" + (counted ? parts[2] : verdicts.size() + 1))
+                    .setReason(counted || !series.isEmpty() ? "" : parts[2])
                     .build());
         }
         return new Ledger(ORDER, verdicts);

@@ -92,7 +92,8 @@ final class Closing {
                     then -> world.clients.shop(
                             Clients.reading(letter.order),
                             answer -> then.accept(answer.getOrdersCount() > 0 ? answer.getOrders(0) : null)));
-            if ((Recollection.hasNoBasket(order) || needsItsShopper(order))
+            boolean lostItsCard = letter.lacksAToken() && mayHaveLostItsCard(order);
+            if ((Recollection.hasNoBasket(order) || needsItsShopper(order) || lostItsCard)
                     && order.getCharge().equals("failed")) {
                 world.story.count("orders that no replay could pay for", 1);
                 world.<Exchange>insist(
@@ -103,7 +104,7 @@ final class Closing {
                                 order.getId(),
                                 answer -> then.accept(answer.getHttpStatus() == 202 ? answer : null)));
                 comeToRest();
-            } else if (order.getReason().equals("hold_expired") && mayHaveLostItsCard(order)) {
+            } else if (lostItsCard) {
                 world.story.count("orders whose new card a restore had lost", 1);
                 world.<Exchange>insist(
                         "a cancellation",
@@ -145,7 +146,11 @@ final class Closing {
                                 && hold.getExpiresMicros() <= renewal.getReceivedMicros());
     }
 
-    private record Letter(SeenOrder order, String service, String reason) {}
+    private record Letter(SeenOrder order, String service, String reason, String error) {
+        boolean lacksAToken() {
+            return error.contains("no payment token was kept") || error.contains("authorize must say has been lost");
+        }
+    }
 
     private List<Letter> letters() {
         JsonNode letters = world.<JsonNode>insist(
@@ -166,7 +171,7 @@ final class Closing {
                 .map(letter -> new Letter(
                         Operators.orderOf(letter),
                         letter.get("service").asString(),
-                        letter.get("reason").asString()))
+                        letter.get("reason").asString(), letter.get("error").asString()))
                 .toList();
     }
 

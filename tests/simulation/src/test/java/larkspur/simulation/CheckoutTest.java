@@ -129,18 +129,99 @@ class CheckoutTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRestoreRejectsAndVoidsAnOpenChallenge(boolean inTheCopy) {
+    void aRestoreVoidsAnOpenChallengeAndParksItsOrderOrCancelsALostOne(boolean inTheCopy) {
         Shop.run(shop -> {
             Backups.Copy copy = shop.world.backups.take();
-            SeenOrder order = checkOut(shop, "tok_challenge", 2);
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 2);
             copy = inTheCopy ? shop.world.backups.take() : copy;
-            shop.world.providers.answerChallenge(order.getPaymentReference(), true);
 
-            shop.restore(copy);
+            restoreWithoutAReplay(shop, copy);
             shop.idle(2);
 
-            assertThat(summary(shop.read(order))).startsWith("rejected payment_declined none");
+            assertThat(summary(shop.read(order))).startsWith(inTheCopy ? "stuck restored none closed" : "cancelled  none");
             assertThat(shop.executed()).containsExactly("authorize", "void");
+            if (inTheCopy) {
+                requireThatAReplayPays(shop, order);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreDoesNotCallAChallengeDeclinedThatTheNodesGaveUp(boolean stuckInTheCopy) {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            shop.fail("garbage authorize", "refuse lookup", "refuse void");
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(10);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            copy = stuckInTheCopy ? shop.world.backups.take() : copy;
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+
+            restoreWithoutAReplay(shop, copy);
+
+            assertThat(summary(shop.read(order))).startsWith("stuck").contains(" none ");
+            requireThatAReplayPays(shop, order);
+        });
+    }
+
+    @Test
+    void aRestoreKeepsTheRejectionOfAChallengeThatHadTimedOut() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(TIMEOUT_SECONDS + 6);
+
+            restoreWithoutAReplay(shop, copy);
+
+            assertThat(summary(shop.read(order))).startsWith("rejected payment_declined none");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplayAfterARestoreUsesTheShoppersLastCardOrNone(boolean cardInTheCopy) {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.decide(givingCard(order, "a", "tok_challenge_pass"));
+            copy = cardInTheCopy ? shop.world.backups.take() : copy;
+
+            restoreWithoutAReplay(shop, copy);
+            shop.idle(2);
+
+            assertThat(summary(shop.read(order))).startsWith("stuck restored");
+            if (cardInTheCopy) {
+                requireThatAReplayPays(shop, order);
+                assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_challenge_pass", "tok_challenge_pass");
+            } else {
+                shop.intervene("replay", order);
+                shop.idle(2);
+                assertThat(shop.get("/v1/dead-letters").toString()).contains("cancel the order");
+                assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_challenge_pass");
+                shop.intervene("cancel", order);
+            }
+        });
+    }
+
+    @Test
+    void aCardThatWasReplacedBeforeTheCopyRenewsAHoldFromAfterIt() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':20}");
+            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            shop.fail("refuse authorize", "refuse book");
+            shop.askOnce(givingCard(order, "a", "tok_new"));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse book");
+            shop.idle(30);
+
+            restoreWithoutAReplay(shop, copy);
+            shop.heal();
+            requireThatAReplayPays(shop, order);
+
+            assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_new", "tok_new");
         });
     }
 
@@ -179,6 +260,17 @@ class CheckoutTest {
             assertThat(tokensTried(shop)).containsExactly("tok_challenge_fail", "tok_new");
             shop.intervene("cancel", order);
         });
+    }
+
+    private static void restoreWithoutAReplay(Shop shop, Backups.Copy copy) {
+        shop.world.recoveries.leaveParked();
+        shop.restore(copy);
+    }
+
+    private static void requireThatAReplayPays(Shop shop, SeenOrder order) {
+        shop.intervene("replay", order);
+        shop.idle(40);
+        assertThat(shop.read(order).getCharge()).isEqualTo("charged");
     }
 
     private static List<String> tokensTried(Shop shop) {

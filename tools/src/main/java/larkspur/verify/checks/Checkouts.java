@@ -71,13 +71,12 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                 .map(reserve -> Words.of(reserve) + " came before the provider had said that the payment holds");
     }
 
-    /** A recovery ends every checkout, and a hold's renewal has no shopper. */
+    /** A recovery ends a wait for another card, but no challenge. A hold's renewal has no shopper. */
     private Optional<String> earlyEnd() {
         Optional<Sighting> rejected = order.states().stream()
                 .map(State::first)
                 .filter(seen -> seen.order().getReason().equals("payment_declined"))
-                .findFirst()
-                .filter(seen -> Recoveries.timelineIn(seen.order()) == 0);
+                .findFirst();
         List<Call> tried = authorizations();
         if (rejected.isEmpty() || tried.isEmpty() || !tried.getLast().getInteractive()) {
             return Optional.empty();
@@ -90,7 +89,17 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                                 && call.getResult().equals("declined"));
         boolean spent =
                 declined && tried.stream().map(Call::getPaymentToken).distinct().count() >= asked.getTries();
-        return rejected.filter(seen -> !spent && terms.before(seen.answeredMicros(), timeUp))
+        if (last.getResult().equals("action_required") && !declined) {
+            boolean timedOut = order.calls("resume").stream()
+                    .anyMatch(call -> call.getOf().equals(last.getKey())
+                            && call.getResult().equals("action_required")
+                            && !terms.before(call.getReceivedMicros(), timeUp));
+            return rejected.filter(_ -> !timedOut)
+                    .map(seen -> Words.of(seen) + ", although nobody had asked at its timeout about " + Words.of(last));
+        }
+        return rejected.filter(seen -> !spent
+                        && Recoveries.timelineIn(seen.order()) == 0
+                        && terms.before(seen.answeredMicros(), timeUp))
                 .map(seen -> Words.of(seen) + ", although its shopper had time left after " + Words.of(last));
     }
 
