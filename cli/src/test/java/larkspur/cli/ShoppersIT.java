@@ -173,7 +173,9 @@ class ShoppersIT {
 
         /** A recovery voids a challenge, and the replay starts another. It ends a wait for a card. */
         void endRestoredCheckouts() throws IOException, InterruptedException {
-            await().atMost(Run.PATIENCE).untilAsserted(() -> assertThat(cluster.payment().executed(challenged)).containsExactly("authorize", "void", "authorize"));
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(cluster.payment().executed(challenged))
+                            .containsExactly("authorize", "void", "authorize"));
             shop.change(challenged, "cancel", "{}");
             shop.awaitField(challenged, "hold", "none");
 

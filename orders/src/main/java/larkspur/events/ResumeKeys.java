@@ -24,7 +24,8 @@ public final class ResumeKeys {
     public static List<Verdict> resolved(String order, List<Verdict> calls) {
         return calls.stream()
                 .filter(call -> !(isResume(call) && Result.AUTHORIZED.isIn(call)))
-                .map(call -> Result.ACTION_REQUIRED.isIn(call) && !isResume(call) ? outcomeOf(order, call, calls) : call)
+                .map(call ->
+                        Result.ACTION_REQUIRED.isIn(call) && !isResume(call) ? outcomeOf(order, call, calls) : call)
                 .toList();
     }
 
@@ -32,7 +33,8 @@ public final class ResumeKeys {
     public static boolean showFailureOf(String order, Verdict challenge, List<Verdict> calls) {
         return resumesOf(order, challenge, calls).stream()
                 .anyMatch(resume -> Result.DECLINED.isIn(resume)
-                        || (Result.ACTION_REQUIRED.isIn(resume) && resume.getKey().contains(LAST + "-")));
+                        || (Result.ACTION_REQUIRED.isIn(resume)
+                                && resume.getKey().contains(LAST + "-")));
     }
 
     private static Verdict outcomeOf(String order, Verdict asked, List<Verdict> calls) {

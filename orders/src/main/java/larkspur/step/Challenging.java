@@ -57,7 +57,9 @@ record Challenging(StepWork work, OpenStep step) {
         Call waiting = waiting();
         if (waiting != null) {
             step.submit(step.newCall(
-                    Operation.RESUME, CallRequest.toUndo(waiting.key()), ResumeKeys.of(asListed(waiting), round, last)));
+                    Operation.RESUME,
+                    CallRequest.toUndo(waiting.key()),
+                    ResumeKeys.of(asListed(waiting), round, last)));
         }
     }
 
@@ -96,7 +98,8 @@ record Challenging(StepWork work, OpenStep step) {
             return;
         }
 
-        Call call = withCard(next.withKey(CardKeys.naming(next.key(), token)), token).inReplay(step.replay);
+        Call call = withCard(next.withKey(CardKeys.naming(next.key(), token)), token)
+                .inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);
             if (reversing.refused() != null) {

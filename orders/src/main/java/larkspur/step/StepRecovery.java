@@ -245,7 +245,9 @@ final class StepRecovery implements Recoverable {
                 .map(CallRequest::paymentToken);
         Stream<String> parked = step.tx.takeParked(step.subject.key()).stream()
                 .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));
-        return firstOf(Stream.of(inState, dropped, parked).flatMap(tokens -> tokens).filter(token -> isUpToDate || CardKeys.nameOf(token).equals(latest)));
+        return firstOf(Stream.of(inState, dropped, parked)
+                .flatMap(tokens -> tokens)
+                .filter(token -> isUpToDate || CardKeys.nameOf(token).equals(latest)));
     }
 
     private String firstOf(Stream<String> tokens) {

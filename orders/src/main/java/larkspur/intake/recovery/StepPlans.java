@@ -30,7 +30,13 @@ public final class StepPlans {
 
     /** The step acts on the latest effect that it has made, whatever has become of that, or on a challenge that has followed it. */
     public void onLatest(Effect effect, Action action) {
-        put(effect, action, ledger.live(effect).or(() -> ledger.made(effect)).map(Verdict::getKey).orElse(""));
+        put(
+                effect,
+                action,
+                ledger.live(effect)
+                        .or(() -> ledger.made(effect))
+                        .map(Verdict::getKey)
+                        .orElse(""));
     }
 
     public void call(Effect effect) {

@@ -68,7 +68,8 @@ class NoteSpellingTest {
         CallKey resume = ResumeKeys.of(CallKey.after(3, 0), 4, false);
 
         assertThat(resume.text("o", Operation.RESUME)).isEqualTo("o-resume-t3-of1-r4-try1");
-        assertThat(ResumeKeys.of(CallKey.after(0), 5, true).text("o", Operation.RESUME)).isEqualTo("o-resume-of1-r5-last-try1");
+        assertThat(ResumeKeys.of(CallKey.after(0), 5, true).text("o", Operation.RESUME))
+                .isEqualTo("o-resume-of1-r5-last-try1");
         assertThat(ResumeKeys.isAbout(resume, CallKey.after(3, 10))).isFalse();
         assertThat(ResumeKeys.isAbout(resume, CallKey.after(0, 0))).isFalse();
     }

@@ -171,7 +171,8 @@ final class Closing {
                 .map(letter -> new Letter(
                         Operators.orderOf(letter),
                         letter.get("service").asString(),
-                        letter.get("reason").asString(), letter.get("error").asString()))
+                        letter.get("reason").asString(),
+                        letter.get("error").asString()))
                 .toList();
     }
 

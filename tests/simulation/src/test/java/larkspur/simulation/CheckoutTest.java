@@ -138,7 +138,8 @@ class CheckoutTest {
             restoreWithoutAReplay(shop, copy);
             shop.idle(2);
 
-            assertThat(summary(shop.read(order))).startsWith(inTheCopy ? "stuck restored none closed" : "cancelled  none");
+            assertThat(summary(shop.read(order)))
+                    .startsWith(inTheCopy ? "stuck restored none closed" : "cancelled  none");
             assertThat(shop.executed()).containsExactly("authorize", "void");
             if (inTheCopy) {
                 requireThatAReplayPays(shop, order);
@@ -195,7 +196,8 @@ class CheckoutTest {
             assertThat(summary(shop.read(order))).startsWith("stuck restored");
             if (cardInTheCopy) {
                 requireThatAReplayPays(shop, order);
-                assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_challenge_pass", "tok_challenge_pass");
+                assertThat(tokensTried(shop))
+                        .containsExactly("tok_decline", "tok_challenge_pass", "tok_challenge_pass");
             } else {
                 shop.intervene("replay", order);
                 shop.idle(2);
