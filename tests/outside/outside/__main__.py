@@ -25,9 +25,8 @@ from .report import Outcome, examine_and_count, outcome_of, print_report
 from .scenarios import LANES
 from .trial import Scenario, conduct
 
-TRIAL_LIMIT_S = 480  # only ends a trial that hangs; each fault and move has a limit of its own
 # A cluster has ports from +0, +99 and +198, and its proxy from +20. The third lane has no proxy, and fits in the gaps.
-LANE_PORTS = (0, 200, 60, 400)
+LANE_PORTS = (0, 200, 60, 400, 600)
 CLUSTER_PORTS = 200
 
 
@@ -35,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     names = [scenario.name for lane in LANES for scenario in lane]
     parser = argparse.ArgumentParser(prog="tests/outside/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="picks the orders and the faults (default 1)")
-    parser.add_argument("--port", type=int, default=29000, help="the first of 600 free ports (default 29000)")
+    parser.add_argument("--port", type=int, default=29000, help="the first of 800 free ports (default 29000)")
     parser.add_argument("--dir", type=Path, help="a new folder for the evidence (default: a temporary one)")
     parser.add_argument("--only", nargs="+", choices=names, default=names, help="run only these scenarios")
     parser.add_argument(
@@ -65,7 +64,7 @@ def run_trial(scenario: Scenario, port: int, options: argparse.Namespace) -> Out
         if not options.judge:
             folder.mkdir(parents=True)
             trial = conduct(scenario, folder, port, options.seed, options.larkspur)
-            asyncio.run(asyncio.wait_for(trial, TRIAL_LIMIT_S))
+            asyncio.run(asyncio.wait_for(trial, scenario.limit_s))
         whole = Record.of(read_facts(folder), read_ledgers(folder))
         record = without_the_forgotten(whole)
         verdicts = examine_and_count(Evidence(record))

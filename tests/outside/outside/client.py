@@ -8,12 +8,13 @@ import time
 from typing import Any, Protocol
 from urllib.parse import quote
 
-from .record import Call, Intent, Letter, Recorder, Refund, View
+from .record import Call, Intent, Letter, Recorder, Refund, Units, View
 from .tokens import token
 from .wire import Reply, Server
 
 MOST_OPEN = 300
 MOST_LETTERS = 4000
+READER = "staff:intern"  # who lacks the scope `refund`
 
 
 class Addresses(Protocol):
@@ -32,22 +33,29 @@ class Client:
         self._recorder = recorder
         self._dice = dice
         self._walks = itertools.count()
-        self._storefront, self._operator = (
-            {"Authorization": f"Bearer {cluster.info[key]}", "Content-Type": "application/json"}
-            for key in ("storefront_key", "operator_key")
-        )
+        self._storefront, self._operator = (_bearing(cluster.info[key]) for key in ("storefront_key", "operator_key"))
+        self.staff: dict[str, str] = {}  # their tokens, by the names that their changes get
 
-    async def place(self, intent: Intent, respelled: bool = False) -> Call:
+    async def place(self, intent: Intent, respelled: bool = False, fenced: bool = False) -> Call:
         key = f'"{intent.key}"' if respelled else intent.key
         body = json.dumps(intent.body, indent=1 if respelled else None, sort_keys=respelled, ensure_ascii=respelled)
-        headers = self._storefront | {"Idempotency-Key": key}
+        headers = self._storefront | {"Idempotency-Key": key} | ({"Fencing-Token": "0"} if fenced else {})
         return await self._call("place", "POST", intent.customer, "", headers, body.encode(), intent=intent.number)
+
+    async def deliver_late(self, intent: Intent, refused: Call) -> Call:
+        """A copy of a refused try, as if it had lain in a proxy. It has no sender left to come back with a token."""
+        headers = self._storefront | {"Idempotency-Key": intent.key, "Fencing-Token": refused.token}
+        body = json.dumps(intent.body).encode()
+        return await self._call("late", "POST", intent.customer, "", headers, body, intent=intent.number)
 
     async def read(self, customer: str, order: str, kind: str = "read") -> Call:
         return await self._call(kind, "GET", customer, f"/{order}", self._reader(customer), order=order)
 
     async def read_as(self, reader: str, seen: View) -> Call:
         return await self._call("forbidden", "GET", seen.customer, f"/{seen.id}", self._token(reader), order=seen.id)
+
+    async def read_with_revoked(self, bearer: str, seen: View) -> Call:
+        return await self._call("revoked", "GET", seen.customer, f"/{seen.id}", _bearing(bearer), order=seen.id)
 
     async def wait(self, seen: View, wait_s: int) -> Call:
         path = f"/{seen.id}?after_version={seen.version}&wait={wait_s}s"
@@ -61,25 +69,34 @@ class Client:
         return await self._call("cancel", "POST", customer, f"/{order}/cancel", self._storefront, order=order)
 
     async def pass_wait(self, customer: str, order: str, name: str) -> Call:
-        return await self._call("pass", "POST", customer, f"/{order}/waits/{name}/pass", self._storefront, order=order)
+        path = f"/{order}/waits/{name}/pass"
+        return await self._call("pass", "POST", customer, path, self._storefront, order=order, name=name)
+
+    async def give_card(self, customer: str, order: str, card: str) -> Call:
+        path, body = f"/{order}/waits/payment/pass", json.dumps({"payment_token": card}).encode()
+        headers = self._storefront | {"Idempotency-Key": card.removeprefix("tok_"), "Fencing-Token": "0"}
+        return await self._call("card", "POST", customer, path, headers, body, order=order, card=card)
 
     async def amend(self, intent: Intent, order: str, name: str) -> Call:
         path, body = f"/{order}/waits/{name}/pass", json.dumps(intent.amendment).encode()
-        return await self._call("amend", "POST", intent.customer, path, self._storefront, body, order=order)
+        return await self._call("amend", "POST", intent.customer, path, self._storefront, body, order=order, name=name)
 
     async def wake(self, customer: str, order: str) -> Call:
         return await self._call("wake", "POST", customer, f"/{order}/waits/payment/wake", self._storefront, order=order)
 
-    async def refund(self, customer: str, order: str, key: str, amount: int | None) -> Call:
-        body = json.dumps({"amount": amount} if amount else {}).encode()
-        headers = self._storefront | {"Idempotency-Key": key}
-        facts = {"order": order, "refund_key": key, "amount": amount}
-        return await self._call("refund", "POST", customer, f"/{order}/refunds", headers, body, **facts)
+    async def refund(
+        self, customer: str, order: str, key: str, amount: int | None, lines: Units = (), by: str = "storefront"
+    ) -> Call:
+        body = json.dumps(({"amount": amount} if amount else {}) | _naming(lines)).encode()
+        headers = (_bearing(self.staff[by]) if by in self.staff else self._storefront) | {"Idempotency-Key": key}
+        facts = {"order": order, "refund_key": key, "amount": amount, "lines": lines, "by": by}
+        kind = "unentitled" if by == READER else "refund"
+        return await self._call(kind, "POST", customer, f"/{order}/refunds", headers, body, **facts)
 
-    async def ship(self, customer: str, order: str, tracking_number: str) -> Call:
-        body = json.dumps({"carrier": "Pøst", "tracking_number": tracking_number}).encode()
+    async def ship(self, customer: str, order: str, tracking_number: str, lines: Units = ()) -> Call:
+        body = json.dumps({"carrier": "Pøst", "tracking_number": tracking_number} | _naming(lines)).encode()
         headers = self._storefront | {"Idempotency-Key": tracking_number}
-        facts = {"order": order, "shipment": f"Pøst {tracking_number}"}
+        facts = {"order": order, "shipment": f"Pøst {tracking_number}", "lines": lines}
         return await self._call("ship", "POST", customer, f"/{order}/shipments", headers, body, **facts)
 
     async def erase(self, customer: str) -> Call:
@@ -164,7 +181,7 @@ class Client:
         node, start = await self._any_node(), time.time()
         path = f"/v1/customers/{quote(customer, safe='')}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
-        while _code(reply) == "stale_token" and headers.get("Fencing-Token") != reply.headers["fencing-token"]:
+        while kind != "late" and _asks_for_another_token(reply, headers):
             if "Fencing-Token" not in headers:
                 self._recorder.add(
                     Call("challenged", node, start, time.time(), 409, "stale_token", customer, [], **facts)
@@ -172,9 +189,11 @@ class Client:
             headers = headers | {"Fencing-Token": reply.headers["fencing-token"]}
             reply = await self._nodes[node].send(method, path, headers, body, start + 3 - time.time())
         end = time.time()
-        if kind == "refund" and reply.status == 202:
+        if "refund_key" in facts and reply.status == 202:
             facts["refund"] = Refund.of(reply.json())
-        views = [View.of(reply.json())] if reply.status in (200, 202) and kind != "refund" else []
+        views = [View.of(reply.json())] if reply.status in (200, 202) and "refund_key" not in facts else []
+        facts["token"] = headers.get("Fencing-Token")
+        facts["not_executed"] = reply.status == 503 and reply.json().get("not_executed") is True
         facts["replayed"] = reply.headers.get("idempotent-replayed") == "true"
         call = Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts)
         self._recorder.add(call)
@@ -185,6 +204,18 @@ class Client:
         while not (nodes := [node for node in self._members if self._nodes[node].open_requests < MOST_OPEN]):
             await asyncio.sleep(0.5)
         return self._dice.choice(nodes)
+
+
+def _asks_for_another_token(reply: Reply, headers: dict[str, str]) -> bool:
+    return _code(reply) == "stale_token" and headers.get("Fencing-Token") != reply.headers["fencing-token"]
+
+
+def _bearing(bearer: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {bearer}", "Content-Type": "application/json"}
+
+
+def _naming(lines: Units) -> dict[str, Any]:
+    return {"lines": [{"line": line, "quantity": quantity} for line, quantity in lines]} if lines else {}
 
 
 def _code(reply: Reply) -> str | None:

@@ -61,8 +61,15 @@ class Cluster:
         until = [f"--before={datetime.fromtimestamp(before, UTC):%FT%TZ}"] if before else []
         await self._larkspur("restore", f"--from={self.backup}", *until)
 
-    async def change_setting(self, assignment: str) -> None:
-        await self._larkspur("settings", assignment)
+    async def change_setting(self, *assignments: str) -> None:
+        """An adapter that fails to note the change has it repeated, as docs/restore.md says."""
+        for tries_left in reversed(range(5)):
+            try:
+                await self._larkspur("settings", *assignments)
+                return
+            except RuntimeError as error:
+                if not tries_left or "change_unrecorded" not in str(error):
+                    raise
 
     async def recover(self) -> dict[str, Any]:
         return json.loads(await self._larkspur("recover", "--no-replay", "--json"))

@@ -33,7 +33,8 @@ def flaws(view: dict[str, Any]) -> Iterator[str]:
             if replica["ready"]:
                 holders[replica["service"], replica["shard"]].append(node)
     for group, nodes in holders.items():
-        if len(nodes) != 3 or len({node["zone"] for node in nodes}) < min(3, len(zones)):
+        machines = {node.get("machine") or node["id"] for node in nodes}
+        if len(nodes) != 3 or len(machines) != 3 or len({node["zone"] for node in nodes}) < min(3, len(zones)):
             yield f"{group} is ready on {[(node['id'], node['zone']) for node in nodes]}"
     if len(set(zones.values())) == 1:
         held = [len(node["replicas"]) for node in active]

@@ -10,6 +10,7 @@ from bisect import bisect_left
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
+from itertools import starmap
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -20,6 +21,7 @@ DETAILS = ("adjustments", "metadata")
 NOT_RECORDED = ""  # the recorder of a fleet leaves these fields out
 NO_INTENT = -1  # of an order that shows no basket
 FINAL = ("confirmed", "rejected", "cancelled")
+Units = tuple[tuple[int, int], ...]  # lines by their positions, each with a quantity
 
 
 class Intent(NamedTuple):
@@ -71,14 +73,30 @@ def after_erasure(body: dict[str, Any]) -> dict[str, Any]:
     return bare(body) | {"lines": [*map(bare, body["lines"])], "ship_to": None}
 
 
+def units(change: dict[str, Any]) -> Units:
+    return tuple((each["line"], each["quantity"]) for each in change.get("lines", ()))
+
+
 class Refund(NamedTuple):
     id: str
     amount: int
     status: str
+    lines: Units = ()
 
     @classmethod
     def of(cls, refund: dict[str, Any]) -> Self:
-        return cls(*(refund[name] for name in cls._fields))
+        return cls(refund["id"], refund["amount"], refund["status"], units(refund))
+
+
+class Wait(NamedTuple):
+    name: str
+    state: str
+    timed_out: bool = False
+    needs: str | None = None  # only in the wait named `payment`
+
+    @classmethod
+    def of(cls, wait: dict[str, Any]) -> Self:
+        return cls(wait["name"], wait["state"], wait["by"] == "timeout", wait.get("needs"))
 
 
 class View(NamedTuple):
@@ -109,12 +127,16 @@ class View(NamedTuple):
     awaits_dispatch: bool | None = None  # None if it was not recorded
     uncounted: bool = False  # its `replays` was null, and here is its `recorded_replays`. A null `attempt` is 0
     amended: bool = False  # it showed an `original_total`
+    waits: tuple[Wait, ...] = ()
+    parcels: tuple[Units, ...] = ()  # what each of the shipments holds
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
         intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
         refunds = tuple(map(Refund.of, order["refunds"]))
         order = order | {"intent": intent, "digest": digest(order), "refunds": refunds}
+        order["waits"] = tuple(map(Wait.of, order.get("waits", ())))
+        order["parcels"] = tuple(map(units, order["shipments"]))
         order["shipments"] = tuple(f"{each['carrier']} {each['tracking_number']}" for each in order["shipments"])
         order["erased"] = bool(order["lines"]) and not order["ship_to"]
         order.setdefault("awaits_dispatch", False)
@@ -124,6 +146,9 @@ class View(NamedTuple):
             order |= {"replays": order["recorded_replays"], "attempt": order["attempt"] or 0}
         return cls(*(order[name] for name in cls._fields))
 
+    def wait(self, name: str) -> Wait | None:
+        return next((wait for wait in self.waits if wait.name == name), None)
+
 
 class Call(NamedTuple):
     """One request and its answer. `status` is 0 if none came.
@@ -131,8 +156,8 @@ class Call(NamedTuple):
     One that had to come back with a token is also recorded up to that answer, under the kind `challenged`.
     """
 
-    # place, read, wait, foreign, forbidden, list, audit, replay, cancel, pass, amend, wake, refund, ship, erase
-    # or replay_all
+    # place, late, read, wait, foreign, forbidden, revoked, list, audit, replay, cancel, pass, amend, wake, card,
+    # refund, unentitled, ship, erase or replay_all
     kind: str
     node: int
     start: float
@@ -152,6 +177,21 @@ class Call(NamedTuple):
     amount: int | None = None  # None for all that is left
     refund: Refund | None = None
     shipment: str | None = None  # as in a view. It is its own key
+    name: str | None = None  # of the wait that is passed
+    card: str | None = None  # a payment token, which is its own key
+    lines: Units = ()
+    by: str | None = None  # the author that the change should get
+    token: str | None = None  # the Fencing-Token of the try that was answered
+    not_executed: bool = False
+
+
+class Action(NamedTuple):
+    """An entry of an order's `actions`, at the end."""
+
+    order: str
+    verb: str
+    by: str
+    subject: str | None
 
 
 class Fault(NamedTuple):
@@ -189,7 +229,7 @@ class Letter(NamedTuple):
 
 
 class Event(NamedTuple):
-    """A record of the feed's topic. Those of one partition are written down in its order."""
+    """A record of the feed's topic, or one that the webhook stored. Those of a partition are written down in order."""
 
     partition: int
     key: str
@@ -255,6 +295,7 @@ class Setup(NamedTuple):
     shard_ends: list[int]
     clock_error_s: float = 0  # between any two machines
     feed: bool = False
+    webhook: bool = False
 
     def shard_of(self, customer: str) -> int:
         return bisect_left(self.shard_ends, zlib.crc32(customer.encode()) % (self.shard_ends[-1] + 1))
@@ -266,7 +307,7 @@ class Stock(NamedTuple):
     free_at_end: int
 
 
-Fact = Intent | Call | Fault | Letter | Event | Glance | Probe | Restore | Setup | Stock
+Fact = Intent | Call | Action | Fault | Letter | Event | Glance | Probe | Restore | Setup | Stock
 KINDS = {kind.__name__: kind for kind in Fact.__args__}
 
 
@@ -305,6 +346,7 @@ class Record:
     shard: int | None = None  # if it holds only that shard's customers
     restores: list[Restore] = field(default_factory=list)
     returned: set[str] = field(default_factory=set)  # orders that a recovery brought back without their baskets
+    actions: list[Action] = field(default_factory=list)
 
     @classmethod
     def of(cls, facts: Iterable[Fact], ledger: Iterable[Entry] = (), shard: int | None = None) -> Self:
@@ -312,7 +354,8 @@ class Record:
         for fact in facts:
             by_kind[type(fact)].append(fact)
         lists = (by_kind[kind] for kind in (Intent, Call, Fault, Probe, Stock))
-        return cls(by_kind[Setup][0], *lists, list(ledger), by_kind[Letter], by_kind[Event], shard, by_kind[Restore])
+        rest = by_kind[Letter], by_kind[Event], shard, by_kind[Restore]
+        return cls(by_kind[Setup][0], *lists, list(ledger), *rest, actions=by_kind[Action])
 
     def periods(self, name: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.name == name]
@@ -325,11 +368,19 @@ def read_facts(folder: Path) -> Iterator[Fact]:
     for kind, *values in lines:
         fact = KINDS[kind](*_shared(values))
         if kind == "Call":
-            views = (View(*_shared(view)) for view in fact.views)
-            views = (view._replace(shipments=tuple(view.shipments)) for view in views)
-            fact.views[:] = (view._replace(refunds=tuple(map(Refund._make, view.refunds))) for view in views)
-            fact = fact._replace(refund=Refund._make(fact.refund)) if fact.refund else fact
+            fact.views[:] = map(_view, fact.views)
+            if fact.refund or fact.lines:
+                fact = fact._replace(refund=fact.refund and Refund(*_frozen(fact.refund)), lines=_frozen(fact.lines))
         yield fact
+
+
+def _view(values: list[Any]) -> View:
+    view = View(*map(_frozen, _shared(values)))
+    return view._replace(refunds=tuple(starmap(Refund, view.refunds)), waits=tuple(starmap(Wait, view.waits)))
+
+
+def _frozen(value: Any) -> Any:
+    return tuple(map(_frozen, value)) if type(value) is list else value
 
 
 def read_ledgers(folder: Path) -> Iterator[Entry]:

@@ -106,9 +106,10 @@ async def recover(trial: Trial) -> None:
 
 
 async def send_again(trial: Trial, accepted: list[Intent]) -> None:
-    """Repeats the keys of these orders, and of the last thousand refunds."""
+    """Repeats the keys of these orders, and of the last refunds and other changes."""
     await _each(((intent,) for intent in accepted), trial.client.place)
     await _each(trial.shoppers.refunds[-1000:], trial.client.refund)
+    await _each([(repeat,) for repeat in trial.shoppers.repeats], lambda repeat: repeat())
 
 
 async def _replay_or_cancel(trial: Trial, orders: list[Owned]) -> None:

@@ -9,7 +9,8 @@ from functools import partial
 from .backups import play_backups
 from .cluster import Cluster
 from .holds import play_holds
-from .judge.verdicts import UNTIMED_PROMISES
+from .judge.verdicts import MARKET_PROMISES, UNTIMED_PROMISES
+from .machines import play_machines, play_market_backups, play_market_copies
 from .mistakes import make_mistakes
 from .moves import REPAIR_AFTER_S
 from .providers import FAULTS
@@ -214,6 +215,8 @@ async def _poison(trial: Trial) -> None:
     trial.recorder.add(Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False))
 
 
+_market = partial(Scenario, market=True, shards=6, archive_after_s=8, balances=False, rate=60, linger_s=5, limit_s=720)
+
 # The lanes run side by side, and each lane's scenarios in turn.
 LANES = (
     (
@@ -266,6 +269,24 @@ LANES = (
             rate=100,
             linger_s=5,
             promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24", "D25"),
+        ),
+    ),
+    (
+        _market(
+            "machines",
+            play_machines,
+            nodes=8,
+            machines=4,
+            shards=8,
+            prepare=Cluster.route_through_proxy,
+            budget_s=8,
+            promises=(*MARKET_PROMISES, "D1", "D8", "D32"),
+        ),
+        _market(
+            "market-copies", play_market_copies, meddling=False, budget_s=BUDGET_S, promises=(*MARKET_PROMISES, "D17")
+        ),
+        _market(
+            "market-backups", play_market_backups, nodes=4, backup=True, budget_s=8, promises=(*MARKET_PROMISES, "D17")
         ),
     ),
 )

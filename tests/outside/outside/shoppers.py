@@ -5,10 +5,11 @@ import itertools
 import random
 import time
 from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from .client import Client
-from .record import FINAL, Intent, Recorder, View, total
+from .record import FINAL, Call, Intent, Recorder, View, total
 
 SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
 RAMP_S = 10  # the nodes start cold
@@ -23,7 +24,8 @@ class Shoppers:
         self.customers: set[str] = set()
         self.recent: deque[View] = deque(maxlen=1000)
         self.accepted: deque[Intent] = deque(maxlen=1000)
-        self.refunds: list[tuple[str, str, str, int | None]] = []  # as `Client.refund` takes them
+        self.refunds: list[tuple[Any, ...]] = []  # as `Client.refund` takes them
+        self.repeats: deque[Callable[[], Awaitable[Call]]] = deque(maxlen=2000)  # to be sent again after a restore
         self.most_late_s = 0.0
         self.with_waits = False
         self.long_wait_s = 0  # of one wait in five
@@ -48,16 +50,18 @@ class Shoppers:
                     due += late_s  # a starved client offers less, rather than falling ever further behind
                 if self.closed.is_set():
                     return
-                if self.with_waits and number % 2 == 0:
-                    tasks.create_task(self._shop_and_wait(number))
-                elif self.with_waits and number % 4 == 1:
-                    tasks.create_task(self._shop_and_be_challenged(number))
-                elif self.with_waits and number % 16 == 7:
-                    tasks.create_task(self._shop_and_amend(number))
-                elif number % 80 == 19:
-                    tasks.create_task(self._shop_in_tabs(number))
-                else:
-                    tasks.create_task(self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks))
+                tasks.create_task(self._visit(number, tasks))
+
+    def _visit(self, number: int, tasks: asyncio.TaskGroup) -> Coroutine[None, None, None]:
+        if self.with_waits and number % 2 == 0:
+            return self._shop_and_wait(number)
+        if self.with_waits and number % 4 == 1:
+            return self._shop_and_be_challenged(number)
+        if self.with_waits and number % 16 == 7:
+            return self._shop_and_amend(number)
+        if number % 80 == 19:
+            return self._shop_in_tabs(number)
+        return self._shop_and_leave(number) if number % 40 == 39 else self._shop(number, tasks)
 
     async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
         dice = random.Random(f"{self._seed}/{number}")

@@ -10,19 +10,23 @@ from pathlib import Path
 from .broker import Broker
 from .client import Client
 from .cluster import Cluster
+from .market import Market
 from .meddler import meddle
 from .moves import Moves
 from .node_faults import NodeFaults
 from .providers import Providers
-from .record import Probe, Recorder, Setup
+from .receiver import Receiver
+from .record import Action, Probe, Recorder, Setup
 from .settling import await_the_feed, settle
 from .shoppers import RAMP_S, SCARCE_STOCK, Shoppers
+from .staff import Staff
 
 RATE = 300
 CAPACITY = 1200  # of a weak provider, in calls a second: twice what new orders need
 CAPACITY_LIMITS = {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}}
 SETTLING_S = 90
 BROKER_PORT = 50  # above the cluster's first, in a gap that it leaves
+RECEIVER_PORT = 90
 LATENCY_MS = {"p50": 40, "p99": 400}
 OPERATIONS = ("authorize", "capture", "void", "refund", "reserve", "release", "book", "unbook", "dispatch", "lookup")
 
@@ -32,12 +36,14 @@ class Scenario:
     name: str
     script: Callable[["Trial"], Awaitable[None]]
     nodes: int = 3
+    machines: int | None = None
     shards: int = 24
     prepare: Callable[[Cluster], Awaitable[None]] | None = None
     repair_after_s: int = 60
     archive_after_s: int | None = None
     meddling: bool = True
     feed: bool = False
+    market: bool = False  # shoppers who use every feature, named staff, and a webhook
     backup: bool = False
     balances: bool = True  # the providers' counts, which expired holds leave uneven for good
     backlog_limit: int = 5_000_000
@@ -47,12 +53,15 @@ class Scenario:
     skew: float = 1.0  # Zipf's exponent over 20,000 customers; at 1 the first places a tenth of the orders
     linger_s: float = 15  # how long after ordering a shopper may look or send again
     rate: int = RATE
+    limit_s: int = 480  # only ends a trial that hangs; each fault and move has a limit of its own
     promises: tuple[str, ...] | None = None  # only these are judged, and each needs evidence
 
     def options(self, archive: Path) -> list[str]:
         options = [f"--backlog-limit={self.backlog_limit}", f"--retry-budget={self.budget_s}s"]
         options += [f"--key-window={self.key_window_s}s", f"--repair-after={self.repair_after_s}s"]
         options.append(f"--shards={self.shards}")
+        if self.machines:
+            options.append(f"--machines={self.machines}")
         if self.archive_after_s:
             options += [f"--archive={archive}", "--archive-keeps-copies", f"--archive-after={self.archive_after_s}s"]
         return options + ([f"--drill-poison-customer={self.poison_customer}"] if self.poison_customer else [])
@@ -72,7 +81,10 @@ class Trial:
         self.moves = Moves(cluster, self.client, self.nodes, recorder, random.Random(f"{seed}/moves"))
         self._scenario = scenario
         self._seed = seed
-        self.shoppers = Shoppers(self.client, recorder, seed, scenario.skew, scenario.linger_s)
+        shoppers = Market if scenario.market else Shoppers
+        self.shoppers = shoppers(self.client, recorder, seed, scenario.skew, scenario.linger_s)
+        self.receiver = Receiver(recorder, random.Random(f"{seed}/receiver"))
+        self.staff = Staff(cluster, self.client)
 
     async def run(self, folder: Path) -> None:
         await self._prepare()
@@ -86,6 +98,7 @@ class Trial:
             except RuntimeError as error:
                 self.recorder.add(Probe("D1", False, f"the script stopped early: {error}"))
             await self.providers.put("faults", [])
+            self.receiver.mend()
             self.shoppers.closed.set()
         late_s = self.shoppers.most_late_s
         self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
@@ -95,21 +108,26 @@ class Trial:
         self.recorder.add(Probe("D1", not trouble, f"at the end: {trouble}"))
         await self._record_the_setup()
         await self._collect(folder)
-        if self._scenario.feed:
+        if self._scenario.feed or self._scenario.market:
             await await_the_feed(self.client, SETTLING_S)
+        if self._scenario.feed:
             for event in await self.broker.read_topic():
                 self.recorder.add(event)
 
     async def _prepare(self) -> None:
         await self.providers.put("settings", {"latency_ms": dict.fromkeys(OPERATIONS, LATENCY_MS)})
         await self.providers.set_stock(SCARCE_STOCK)
+        if self._scenario.market:
+            await self.receiver.open(self.cluster, self.cluster.port + RECEIVER_PORT)
+            await self.staff.issue_tokens()
 
     async def _record_the_setup(self) -> None:
         """The shards are those at the end, so that a half that stalls in a split can't hide behind the other."""
         ends = sorted(shard["last_bucket"] for shard in (await self.client.insist("/v1/topology"))["shards"])
         scenario = self._scenario
         limits = scenario.backlog_limit, scenario.budget_s
-        self.recorder.add(Setup(scenario.rate, *limits, scenario.poison_customer, ends, feed=scenario.feed))
+        feeds = {"feed": scenario.feed, "webhook": scenario.market}
+        self.recorder.add(Setup(scenario.rate, *limits, scenario.poison_customer, ends, **feeds))
 
     async def _meddle(self) -> None:
         if self._scenario.meddling:
@@ -134,6 +152,9 @@ class Trial:
             for order in exported[:: len(exported) // 50 + 1]:
                 found = await self.client.insist(f"/v1/orders/{order['id']}")
                 self.recorder.add(Probe("D18", found == order, f"the id of {order} finds {found}"))
+        for order in exported:
+            for action in order.get("actions", ()):
+                self.recorder.add(Action(order["id"], action["verb"], action["by"], action["subject"]))
         for stock in await self.providers.count_stock(SCARCE_STOCK):
             self.recorder.add(stock)
         await self.providers.payment.save_ledger(folder / "payment.jsonl")

@@ -5,7 +5,7 @@ import unittest
 from outside.judge.restores import without_the_forgotten
 from outside.record import Record, Restore, digest
 
-from .story import call, honest_record, read, view
+from .story import call, entry, honest_record, read, view
 from .test_judge import judge
 
 
@@ -17,9 +17,9 @@ def amended_record(asked_at: float | None = 2.15, shown: bool = True, captured: 
     changes = {"amended": True, "total": 3, "digest": digest(intent.amended().body)} if shown else {}
     for each in record.calls:
         each.views[:] = (v._replace(**changes) if v.id == "good" and each.start > 3 else v for v in each.views)
-    for entry in record.ledger:
-        if (entry.order, entry.operation) == ("good", "capture"):
-            entry.contents["amount"] = captured
+    for line in record.ledger:
+        if (line.order, line.operation) == ("good", "capture"):
+            line.contents["amount"] = captured
     if asked_at is not None:
         record.calls.append(call("amend", asked_at, status=202, order="good"))
     return record
@@ -66,3 +66,11 @@ class AmendmentsTest(unittest.TestCase):
 
     def test_an_amending_pass_outlasts_a_restore(self) -> None:
         self.assertIn("a restore lost a pass", stories(moved_record(reason="wait_timed_out"), "D23"))
+
+    def test_a_hold_that_is_renewed_after_an_amendment_is_for_the_new_total(self) -> None:
+        for asked_at, renewed_as_amended, wrong in ((2.15, True, False), (2.15, False, True), (9, True, True)):
+            record = amended_record(asked_at)
+            again = entry("good", "authorize", 6)
+            again.contents.update({"amount": 3} | record.intents[0].amendment if renewed_as_amended else {})
+            record.ledger += [entry("good", "void", 5, undone=[20]), again]
+            self.assertEqual(wrong, any("a call differs" in story for story in judge(record).stories["P19"]))

@@ -85,9 +85,9 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("D3", "ended early", [call("wait", 11.1, view("slow"), order="slow", after_version=1, wait_s=2)]),
     ("D3", "went on", [call("wait", 17, view("slow"), order="slow", after_version=1, wait_s=9, end=26)]),
     ("D4", "a key was sent", [entry("good", "authorize", 5, key="key-20", executed=False)]),
-    ("D5", "an answer", [call("cancel", 33, order="slow", status=409, code="turned_down")]),
-    ("D5", "an answer", [call("cancel", 33, order="slow", status=409, code="booked")]),
-    ("D5", "an answer", [call("read", 5, order="good", status=500, code="internal_error")]),
+    ("D33", "an answer", [call("cancel", 33, order="slow", status=409, code="turned_down")]),
+    ("D33", "an answer", [call("cancel", 33, order="slow", status=409, code="booked")]),
+    ("D33", "an answer", [call("read", 5, order="good", status=500, code="internal_error")]),
 ]
 
 
@@ -177,7 +177,7 @@ class JudgeTest(unittest.TestCase):
                 self.assertEqual(excused, "D5" not in judge(record).broken)
 
     def test_order_unknown_is_a_denial_too(self) -> None:
-        for kind, expected in (("foreign", {"D5"}), ("read", {"P2", "D5"})):
+        for kind, expected in (("foreign", {"D33"}), ("read", {"P2", "D33"})):
             record = honest_record()
             record.calls.append(call(kind, 50, order="good", status=503, code="order_unknown"))
             self.assertEqual(expected, {*judge(record).broken})

@@ -63,7 +63,7 @@ FORGOTTEN_WRONGS: list[tuple[str, str, list[Call | Entry | Intent]]] = [
     ("P18", "never sent, or refused every time", [late("authorize", 46)]),
     ("P19", "shown with other content", [call("place", 45, LATE._replace(total=6), intent=3)]),
     ("P19", "a call differs", [UNANSWERED, late("authorize", 46, contents=late("book", 0).contents | {"amount": 6})]),
-    ("D5", "an answer that this request should not get", [call("place", 45, intent=3, status=500)]),
+    ("D33", "an answer that this request should not get", [call("place", 45, intent=3, status=500)]),
     ("D16", "reserve on an expired hold", [ACCEPTED, late("authorize", 46, expires=47), late("reserve", 48)]),
 ]
 

@@ -2,10 +2,12 @@
 
 import unittest
 
-from outside.record import Record
+from outside.record import Record, Wait
 
 from .story import call, entry, honest_record, read
 from .test_judge import judge
+
+REVIEWED, TIMED_OUT = Wait("review", "passed"), Wait("grace", "passed", timed_out=True)
 
 
 def waiting_record(timeout: str, then: str) -> Record:
@@ -15,13 +17,31 @@ def waiting_record(timeout: str, then: str) -> Record:
 
 
 def passed(record: Record, at: float, status: int = 202, kind: str = "pass") -> Record:
-    record.calls.append(call(kind, at, status=status, code="wait_closed" if status == 409 else None, order="good"))
+    code = "wait_closed" if status == 409 else None
+    record.calls.append(call(kind, at, status=status, code=code, order="good", name="review"))
     return record
+
+
+def showing(record: Record, *at_the_end: Wait) -> Record:
+    """The answers about `good` show its waits as ahead until it is confirmed."""
+    ahead = tuple(Wait(wait.name, "ahead") for wait in at_the_end)
+    for each in record.calls:
+        for place, view in enumerate(each.views):
+            if view.id == "good":
+                each.views[place] = view._replace(waits=at_the_end if view.status == "confirmed" else ahead)
+    return record
+
+
+def twice_waiting(*at_the_end: Wait) -> Record:
+    """`review` is passed at 1.7 s, and `grace` passes by itself."""
+    record = passed(waiting_record("60s", "cancel"), at=1.7)
+    record.intents[0].body["waits"].append({"name": "grace", "before": "shipping", "timeout": "0s", "then": "pass"})
+    return showing(record, *at_the_end or (REVIEWED, TIMED_OUT))
 
 
 def renewed(at: float, waits: bool = True) -> Record:
     """The hold of `good` lasts from 2 to 9, and is replaced with no replay."""
-    record = passed(waiting_record("60s", "cancel"), at=1) if waits else honest_record()
+    record = showing(passed(waiting_record("60s", "cancel"), at=1.7), REVIEWED) if waits else honest_record()
     record.calls = [each for each in record.calls if (each.kind, each.order) != ("read", "good")]
     record.faults = [fault for fault in record.faults if fault.name != "poison"]
     audit = next(each for each in record.calls if each.kind == "audit")
@@ -65,3 +85,24 @@ class WaitsTest(unittest.TestCase):
         self.assertEqual({}, judge(renewed(at=6.5)).stories)
         for record in (renewed(at=3.7), renewed(at=6.5, waits=False)):
             self.assertEqual({"P3", "P13"}, {*judge(record).broken})
+
+    def test_a_pass_counts_only_for_its_own_wait(self) -> None:
+        record = twice_waiting()
+        self.assertEqual({}, judge(record).stories)
+        record.intents[0].body["waits"][1]["timeout"] = "60s"
+        self.assertIn("went on", stories(record))
+
+    def test_a_wait_shows_its_true_state(self) -> None:
+        unpassed, closed = twice_waiting(), twice_waiting()
+        unpassed.calls.pop()
+        closed.calls.append(read(1.65, "good", waits=(Wait("review", "closed"), Wait("grace", "ahead"))))
+        for record, lie in (
+            (twice_waiting(REVIEWED), "it is missing"),
+            (twice_waiting(Wait("review", "open"), TIMED_OUT), "its pass was acknowledged"),
+            (twice_waiting(REVIEWED, Wait("grace", "closed")), "has gone past it"),
+            (twice_waiting(REVIEWED._replace(timed_out=True), TIMED_OUT), "against its terms"),
+            (unpassed, "nobody has passed it"),
+            (closed, "only if the order has ended"),
+            (passed(twice_waiting(), at=3, status=409), "had not ended"),
+        ):
+            self.assertIn(lie, "\n".join(judge(record).stories["D26"]))

@@ -8,6 +8,7 @@ from . import (
     after_sales,
     amendments,
     answers,
+    cards,
     checkouts,
     claims,
     effects,
@@ -15,14 +16,36 @@ from . import (
     holds,
     outages,
     refunds,
+    refusals,
+    returns,
     service,
+    staff,
     waits,
+    webhooks,
 )
 from .evidence import Evidence
 from .restores import cut_short
 from .verdicts import Verdicts
 
-PARTS = (after_sales, amendments, answers, checkouts, claims, effects, feed, holds, outages, refunds, service, waits)
+PARTS = (
+    after_sales,
+    amendments,
+    answers,
+    cards,
+    checkouts,
+    claims,
+    effects,
+    feed,
+    holds,
+    outages,
+    refunds,
+    refusals,
+    returns,
+    service,
+    staff,
+    waits,
+    webhooks,
+)
 CHECKS = tuple(check for part in PARTS for check in part.CHECKS)
 NEEDING_NO_AUDIT = (
     answers.no_read_denies_an_order,
@@ -40,6 +63,10 @@ NEEDING_NO_AUDIT = (
     effects.status_is_honest,
     effects.calls_are_as_ordered,
     holds.nothing_is_done_on_an_expired_hold,
+    refusals.a_refusal_stands,
+    returns.no_unit_counts_twice,
+    staff.only_a_current_key_and_its_scopes_count,
+    waits.waits_show_their_true_state,
 )
 CONCLUSIONS = (*effects.CONCLUSIONS, *outages.CONCLUSIONS, *service.CONCLUSIONS)
 

@@ -1,6 +1,7 @@
 """What the manual promises of shipments and erasures. A restore forgets the erasures from after its copy."""
 
 from .evidence import Evidence, group
+from .returns import is_about_lines
 from .verdicts import Verdicts
 
 
@@ -12,7 +13,8 @@ def one_key_adds_one_shipment(evidence: Evidence, verdicts: Verdicts) -> None:
             shown = all(call.shipment in view.shipments for view in call.views)
             verdicts.expect("D20", shown, "the answer lacks its shipment", call)
             confirmed = any(seen.view.status == "confirmed" and seen.end < call.start for seen in order.sightings)
-            verdicts.expect("D20", call.status != 409 or not confirmed, "refused for a confirmed order", call)
+            refused = call.status == 409 and not is_about_lines(call)
+            verdicts.expect("D20", not (refused and confirmed), "refused for a confirmed order", call)
         for seen in (seen for seen in order.sightings if seen.view.shipments):
             parcels = seen.view.shipments
             sent = {call.shipment for call in asked if call.status != 409 and call.start < seen.end}

@@ -17,6 +17,7 @@ STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
 CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
 PROVIDERS = ("payment", "warehouse")
 REFUSALS = ("backlog_full", "storage_full", "limit_reached")
+ABOUT_LINES = ((409, "too_many_units"), (409, "no_such_line"))  # which `returns` judges
 DOCUMENTED = {
     "place": {(202, None), (409, "limit_reached"), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "challenged": {(409, "stale_token")},
@@ -27,9 +28,13 @@ DOCUMENTED = {
     "cancel": {(202, None), (409, "not_cancellable")},
     "pass": {(202, None), (409, "wait_closed")},
     "amend": {(202, None), (409, "wait_closed"), (409, "wait_passed"), (409, "no_shortage")},
+    "card": {(202, None), (409, "no_card_needed")},
+    "late": {(409, "stale_token"), (409, "limit_reached")},
+    "unentitled": {(403, "forbidden")},
+    "revoked": {(401, "unauthorized")},
     "wake": {(202, None)},
-    "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large")},
-    "ship": {(202, None), (409, "not_confirmed")},
+    "refund": {(202, None), (409, "not_charged"), (409, "refund_too_large"), *ABOUT_LINES},
+    "ship": {(202, None), (409, "not_confirmed"), *ABOUT_LINES},
     "erase": {(202, None), (409, "not_erasable")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
@@ -259,6 +264,7 @@ def restored_shards_stay_closed(evidence: Evidence, verdicts: Verdicts) -> None:
         for call in evidence.record.calls:
             if restore.restored_at < call.start and call.end < restore.recovering_at and call.status:
                 closed = call.status in (403, 503) and call.code not in REFUSALS
+                closed = closed or (call.kind, call.status) == ("revoked", 401)
                 verdicts.expect("D17", closed, "a restored shard answered before `recover`", call)
 
 
@@ -293,7 +299,7 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
             known = known or (answer == (503, "order_unknown") and _could_be_its_own(call))
-            verdicts.expect("D5", known, "an answer that this request should not get", call)
+            verdicts.expect("D33", known, "an answer that this request should not get", call)
 
 
 def _could_be_its_own(call: Call) -> bool:

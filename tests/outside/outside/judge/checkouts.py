@@ -6,10 +6,13 @@ from .evidence import Evidence, Order
 from .verdicts import Verdicts
 
 
-def _had_its_renewal_declined(evidence: Evidence, order: Order) -> bool:
-    declined = order.first("declined")
+def had_its_renewal_declined(evidence: Evidence, order: Order) -> bool:
+    held = order.first("authorized")
+    declined = min(
+        (each.at for each in order.entries if each.result == "declined" and each.at > held), default=math.inf
+    )
     had_a_cause = order.own_replays(declined) > 0 or evidence.asked("replay", order) < declined
-    return order.first("authorized") < declined < math.inf and had_a_cause
+    return declined < math.inf and had_a_cause
 
 
 def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -20,9 +23,9 @@ def only_the_provider_ends_a_challenge(evidence: Evidence, verdicts: Verdicts) -
         held_at = order.first("authorized") - evidence.slack_s
         early = any(entry.operation == "reserve" and entry.received < held_at for entry in order.entries)
         verdicts.expect("D24", not early, "goods were reserved before the payment held", *story)
-        if order.audited.reason != "payment_declined":
+        if order.audited.reason != "payment_declined" or order.cards:  # `cards` judges how the last of several ended
             continue
-        if _had_its_renewal_declined(evidence, order):
+        if had_its_renewal_declined(evidence, order):
             continue
         verdicts.expect("D24", "_pass_" not in token, "a challenge that was passed counted as declined", *story)
         if "_fail_" not in token:

@@ -1,9 +1,13 @@
 """What the manual promises of limits for each customer. A restore forgets the claims of the orders that it has lost."""
 
 from collections import Counter
+from typing import Any
 
-from .evidence import Evidence, group
+from ..record import Intent
+from .evidence import Evidence, Order, group
 from .verdicts import Verdicts
+
+UNDONE = ("cancelled", "rejected")
 
 
 def no_customer_passes_a_limit(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -24,4 +28,51 @@ def a_limit_refuses_only_beside_other_orders(evidence: Evidence, verdicts: Verdi
             verdicts.expect("D22", rival, "limit_reached, but the customer had tried no other order", call)
 
 
-CHECKS = (no_customer_passes_a_limit, a_limit_refuses_only_beside_other_orders)
+def _claim(intent: Intent) -> dict[str, Any]:
+    """A customer who makes claims makes one in each order, and always under one name and limit."""
+    return intent.body["claims"][0]
+
+
+def _claimants(evidence: Evidence) -> dict[str, list[Order]]:
+    claiming = (order for order in evidence.orders.values() if order.intent and "claims" in order.intent.body)
+    return group(claiming, lambda order: order.intent.customer)
+
+
+def open_orders_count_too(evidence: Evidence, verdicts: Verdicts) -> None:
+    """An order counts from when it was first shown until the last answer in which it had not been undone."""
+    for orders in _claimants(evidence).values():
+        counted = [order for order in orders if order.id not in evidence.record.returned]
+        for newest in counted:
+            rivals = [
+                order
+                for order in counted
+                if order.known <= newest.known
+                and any(
+                    seen.view.status == "confirmed" or (seen.view.status not in UNDONE and seen.start > newest.known)
+                    for seen in order.sightings
+                )
+            ]
+            within = sum(_claim(order.intent)["quantity"] for order in rivals) <= _claim(newest.intent)["limit"]
+            verdicts.expect("D22", within, "more than the limit at one time", *(order.sightings[0] for order in rivals))
+
+
+def an_undone_order_gives_its_units_back(evidence: Evidence, verdicts: Verdicts) -> None:
+    claimants = _claimants(evidence)
+    for call in (call for call in evidence.calls["place"] if call.code == "limit_reached"):
+        claim = _claim(evidence.intents[call.intent])
+        rivals = [
+            order
+            for order in claimants[call.customer]
+            if order.sent < call.end
+            and not any(seen.view.status in UNDONE and seen.end < call.start for seen in order.sightings)
+        ]
+        full = claim["quantity"] + sum(_claim(order.intent)["quantity"] for order in rivals) > claim["limit"]
+        verdicts.expect("D22", full, "refused below the limit", call, *(order.latest() for order in rivals))
+
+
+CHECKS = (
+    no_customer_passes_a_limit,
+    a_limit_refuses_only_beside_other_orders,
+    open_orders_count_too,
+    an_undone_order_gives_its_units_back,
+)

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from ..record import FINAL, NOT_RECORDED, Intent, Record, View, details, total
-from .evidence import EFFECTS, REJECTIONS, UNDO, Evidence, Order, Sighting, group
+from ..record import FINAL, NOT_RECORDED, Entry, Intent, Record, View, details, total
+from .evidence import EFFECTS, REJECTIONS, UNDO, Effect, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
@@ -34,8 +34,14 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
                 replays = 0 if order.first("booked") < effects[-1].entry.at else replays
             elif order.replays_of_a_capture(math.inf):
                 replayed = min(replayed, order.first("no_hold"))
-            apart = all(max(a.until, min(replayed, order.renewable_from(a))) < b.entry.at for a, b in pairwise(effects))
-            verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
+            apart = all(
+                max(a.until, min(replayed, order.renewable_from(a), _offered(order, a, b))) < b.entry.at
+                for a, b in pairwise(effects)
+            )
+            cards = sum(_offered(order, a, b) < math.inf for a, b in pairwise(effects))
+            verdicts.expect(
+                promise, apart and len(effects) <= 1 + replays + cards, f"{operation} twice", *order.entries
+            )
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
             if undos:
                 verdicts.expect(promise, len(undos) <= len(effects), "undone twice", *order.entries)
@@ -47,6 +53,12 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             entries.sort(key=lambda entry: entry.received)
             harmless = all(entry.result in WITHOUT_EFFECT for entry in entries[:-1])
             verdicts.expect("D4", harmless, "a key was sent again after a call that was not refused", *entries)
+
+
+def _offered(order: Order, earlier: Effect, later: Effect) -> float:
+    """When the shopper offered the later hold's card, if that is not the earlier one's."""
+    old, new = (effect.entry.contents.get("payment_token") for effect in (earlier, later))
+    return math.inf if old == new else order.given_at(new)
 
 
 def _replays(evidence: Evidence, order: Order) -> int:
@@ -163,7 +175,8 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
         last = _contents(order.intent.amended() if _is_amended_unseen(evidence, order) else order.last_intent())
         for operation, wanted in (_contents(order.intent) | {"book": last["book"], "capture": last["capture"]}).items():
             for entry, _ in order.effects[operation]:
-                same = all(entry.contents.get(name) == value for name, value in wanted.items())
+                choices = _holds_allowed(evidence, order, entry) if operation == "authorize" else [wanted]
+                same = any(all(entry.contents.get(name) == value for name, value in each.items()) for each in choices)
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
         goods = _contents(order.intent)["reserve"]
         for entry in (entry for entry in order.entries if entry.operation == "check"):
@@ -182,6 +195,21 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
                     if not (need in PAYMENT_CALLS and order.is_free())
                 )
                 verdicts.expect("P19", covered, f"{step} without a live {' and '.join(needs)}", *order.entries)
+
+
+def _holds_allowed(evidence: Evidence, order: Order, hold: Entry) -> list[dict[str, Any]]:
+    """A later hold may be on another card. One that replaces a hold which an amendment had met is for the new total."""
+    intents = [order.intent]
+    if order.intent.amendment:
+        calls = [call for call in evidence.calls["amend"] if call.order == order.id and call.status // 100 != 4]
+        ended = max((each.until for each in order.effects["authorize"] if each.until < hold.at), default=-math.inf)
+        if any(call.status == 202 and call.end < ended for call in calls):
+            intents = []
+        if ended > -math.inf and any(call.start < hold.received for call in calls):
+            intents.append(order.intent.amended())
+    card = hold.contents.get("payment_token")
+    given = {"payment_token": card} if order.given_at(card) < hold.at else {}
+    return [_contents(intent)["authorize"] | given for intent in intents]
 
 
 def _contents(intent: Intent) -> dict[str, dict[str, Any]]:

@@ -61,6 +61,7 @@ class Order:
     sent: float = math.inf
     accepted: float = math.inf  # when the first 202 arrived
     known: float = math.inf  # when any answer first showed it
+    cards: list[Call] = field(default_factory=list)  # the requests that gave it another card, and were not refused
 
     def first(self, *results: str) -> float:
         """When a provider first gave one of these results."""
@@ -95,6 +96,13 @@ class Order:
         verdicts = (entry for entry in self.entries if not (went_on and entry.operation == "check"))
         return min((entry.at for entry in verdicts if entry.result in DECIDING_RESULTS), default=math.inf)
 
+    def given_at(self, card: str | None) -> float:
+        """When its shopper first offered this card in place of an earlier one."""
+        return min((call.start for call in self.cards if call.card == card), default=math.inf)
+
+    def tries(self) -> int:
+        return self.intent.body.get("payment", {}).get("tries", 1) if self.intent else 1
+
     def last_intent(self) -> Intent:
         """What it is to be booked and charged for."""
         end = self.latest()
@@ -105,6 +113,8 @@ class Order:
 
     def refusals(self, reason: str | None) -> tuple[str, ...]:
         """The results that can have rejected it for this reason. A challenge that never held is one."""
+        if reason == "payment_declined" and self.tries() > 1:
+            return "declined", "action_required"  # `cards` holds it against the last card
         if reason == "payment_declined" and self.is_challenged() and self.first("authorized", "declined") == math.inf:
             return ("action_required",)
         return (REJECTIONS.get(reason or "", ""),)
@@ -141,6 +151,9 @@ class Evidence:
                 self._add_sighting(call, view)
         for entry in record.ledger:
             self._order(entry.order).entries.append(entry)
+        for call in self.calls["card"]:
+            if call.status // 100 != 4:
+                self._order(call.order).cards.append(call)
         for order in self.orders.values():
             order.effects = {operation: _effects(order.entries, operation) for operation in EFFECTS}
 

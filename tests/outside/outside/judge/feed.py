@@ -17,6 +17,7 @@ REFUND_COURSES = {
     "refunded": ["refund.accepted", "refund.paid"],
     "failed": ["refund.accepted", "refund.failed"],
 }
+SECRETS = ("tok_", "High Street", "Low Street", "+1 555", "key-")
 EFFECTS = {"payment.authorized": "authorize", "stock.reserved": "reserve", "payment.captured": "capture"}
 
 
@@ -38,49 +39,46 @@ def _first_copies(events: list[Event]) -> list[dict[str, Any]]:
     return [*map(json.loads, dict.fromkeys(event.value for event in events))]
 
 
-def _type(event: dict[str, Any]) -> str:
+def type_of(event: dict[str, Any]) -> str:
     return str(event["type"]).removeprefix("larkspur.").removesuffix(".v1")
 
 
 def _id(order: str, event: dict[str, Any]) -> str:
     if "refund" in event["data"]:
-        return f"{order}.{_type(event).replace('.', '_')}.{event['data']['refund']}"
+        return f"{order}.{type_of(event).replace('.', '_')}.{event['data']['refund']}"
     if "carrier" in event["data"]:
         return f"{order}.shipment_added.{event['id'].rpartition('.')[2]}"
-    recurs = _type(event) in (*PAUSES, "payment.capture_failed")
-    return f"{order}.{event['ordersequence'] if recurs else _type(event).replace('.', '_')}"
+    recurs = type_of(event) in (*PAUSES, "payment.capture_failed")
+    return f"{order}.{event['ordersequence'] if recurs else type_of(event).replace('.', '_')}"
 
 
 def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
     firsts = _first_copies(events)
     numbers, versions = range(1, len(firsts) + 1), [event["data"]["version"] for event in firsts]
-    return _failed(
+    return failed(
         one_partition=len({event.partition for event in events}) == 1,
         in_order=[event["ordersequence"] for event in firsts] == [*numbers] and versions == sorted(versions),
         named=all((event["id"], event["subject"]) == (_id(order, event), order) for event in firsts),
         distinct=len({event["id"] for event in firsts}) == len(firsts),
-        private=not any(
-            secret in event.value for event in events for secret in ("tok_", "High Street", "+1 555", "key-")
-        ),
+        private=not any(secret in event.value for event in events for secret in SECRETS),
     )
 
 
 def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[str]:
     firsts, body = _first_copies(events), order.intent.body
-    types = [_type(event) for event in firsts]
+    types = [type_of(event) for event in firsts]
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
-    parcels = [event["data"] for event in firsts if _type(event) == "shipment.added"]
+    parcels = [event["data"] for event in firsts if type_of(event) == "shipment.added"]
     courses = _courses(order, final)
     replays_of_captures = types.count("payment.capture_failed") + order.own_replays(math.inf)
     if order.is_free():
         courses = [[kind for kind in course if not kind.startswith("payment.")] for course in courses]
-    return _failed(
+    return failed(
         course=[kind for kind in types if kind not in PAUSES and not kind.startswith(AFTER_SALES)] in courses,
         shipments=[f"{each['carrier']} {each['tracking_number']}" for each in parcels] == [*final.shipments],
         erased=types.count("order.erased") == final.erased,
-        refunds=_refunds_told(firsts)
-        == {(each.id, each.amount): REFUND_COURSES[each.status] for each in final.refunds},
+        refunds=refunds_told(firsts) == {(each.id, each.amount): REFUND_COURSES[each.status] for each in final.refunds},
         replays=0 <= final.replays - types.count("order.replayed") <= replays_of_captures,
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status != "stuck" for seen in order.sightings),
@@ -93,10 +91,10 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     )
 
 
-def _refunds_told(events: list[dict[str, Any]]) -> dict[tuple[str, int], list[str]]:
+def refunds_told(events: list[dict[str, Any]]) -> dict[tuple[str, int], list[str]]:
     about = (event for event in events if "refund" in event["data"])
     by_refund = group(about, lambda event: (event["data"]["refund"], event["data"]["amount"]))
-    return {refund: [*map(_type, told)] for refund, told in by_refund.items()}
+    return {refund: [*map(type_of, told)] for refund, told in by_refund.items()}
 
 
 def _courses(order: Order, final: View) -> list[list[str]]:
@@ -112,7 +110,7 @@ def _courses(order: Order, final: View) -> list[list[str]]:
     return [*cancelled, cancelled[0][:-1]]
 
 
-def _failed(**tests: object) -> list[str]:
+def failed(**tests: object) -> list[str]:
     return [name for name, held in tests.items() if not held]
 
 

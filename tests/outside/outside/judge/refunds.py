@@ -2,6 +2,7 @@
 
 from ..record import Call, Entry, Refund
 from .evidence import Evidence, Order, group
+from .returns import is_about_lines
 from .verdicts import Verdicts
 
 RESULTS = {"refunded": "refunded", "failed": "not_refunded"}
@@ -25,7 +26,7 @@ def refunds_are_paid_once_and_shown_truly(evidence: Evidence, verdicts: Verdicts
         if asked or paid:
             _judge_payments(order, asked, paid, verdicts)
         _judge_answers(order, asked, evidence.slack_s, verdicts)
-        for refused in (call for call in asked if call.status == 409):
+        for refused in (call for call in asked if call.status == 409 and not is_about_lines(call)):
             verdicts.expect("D19", _deserved(refused, order, asked), "refused for no reason", refused, *asked)
 
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest, goods, mark, total
+from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, Units, View, digest, goods, mark, total
 from .amended import as_placed
 
 STEP_ORDER = ("payment", "stock", "shipping", "done")
@@ -61,6 +61,7 @@ def without_the_forgotten(record: Record) -> Record:
     return replace(
         record,
         calls=calls,
+        events=[event for event in record.events if event.key not in lost],
         probes=[*record.probes, *_judge_the_forgotten(record.restores, mended, lost), *_judge_the_waited_for(record)],
         ledger=[entry for entry in record.ledger if entry.order not in lost],
         letters=[letter for letter in record.letters if not forgotten(record.restores, letter.start, letter.end)],
@@ -98,9 +99,17 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
             yield Probe("P6", not back, f"it went back across a restore: {was}, then {back[:1]}")
             same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
             yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
-            if any(call.kind in ("pass", "amend") and call.end < restore.restored_at for call, _ in sightings[order]):
+            passes = (call for call, _ in sightings[order] if call.kind in ("pass", "amend"))
+            passed = {call.name for call in passes if call.end < restore.restored_at}
+            if passed and len(was.waits) <= 1:
                 stood = all(view.reason != "wait_timed_out" for view in later)
                 yield Probe("D23", stood, f"a restore lost a pass: {was}, then {later[-1]}")
+            for name in passed - {None}:
+                undone = [view for view in later if (wait := view.wait(name)) and wait.state != "passed"]
+                yield Probe("D26", not undone, f"a restore lost the pass of {name}: {was}, then {undone[:1]}")
+            if any(was.parcels) or any(refund.lines for refund in was.refunds):
+                kept = all(_lines(was) <= _lines(view) for view in later)
+                yield Probe("D28", kept, f"a restore lost the lines of a refund or a parcel: {was}, then {later[0]}")
             if was.amended:
                 kept = all(view.amended for view in later)
                 yield Probe("D25", kept, f"a restore lost an amendment: {was}, then {later[0]}")
@@ -115,6 +124,10 @@ def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[s
                 yield Probe("P6", not changed, f"it ended otherwise after a restore: {was}, then {changed[:1]}")
 
 
+def _lines(view: View) -> set[tuple[str, Units]]:
+    return {*zip(view.shipments, view.parcels, strict=False), *((refund.id, refund.lines) for refund in view.refunds)}
+
+
 def _has_ended_as(was: View, view: View) -> bool:
     same = (view.status, view.tracking_number) == (was.status, was.tracking_number)
     same = same and (was.status != "rejected" or view.reason == was.reason)
@@ -122,7 +135,7 @@ def _has_ended_as(was: View, view: View) -> bool:
 
 
 def _unanswered(call: Call) -> Call:
-    return call._replace(status=0, code=None, views=[], replayed=False)
+    return call._replace(status=0, code=None, views=[], replayed=False, not_executed=False)
 
 
 def _newer_than_a_copy(record: Record) -> set[str]:

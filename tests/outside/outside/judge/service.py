@@ -10,6 +10,8 @@ from .evidence import Evidence, group
 from .limits import MOVING_P99_S, SETTLING_LIMIT_S, STALL_LIMIT_S, UNNOTICED_S, WAIT_LIMIT_S
 from .verdicts import Verdicts, percentile, tally_name
 
+BESIDE_A_DEAD_MACHINE = "restarted beside a dead machine"
+
 
 def poison_stays_put(evidence: Evidence, verdicts: Verdicts) -> None:
     for period in evidence.record.periods("poison"):
@@ -139,5 +141,20 @@ def plans_slow_nobody(record: Record, verdicts: Verdicts) -> None:
             verdicts.expect("D13", p99_s < MOVING_P99_S, "slow accepts", p99_s, fault)
 
 
-CHECKS = (poison_stays_put, time_the_faults, tally_the_lookups, others_notice_nothing, plans_fail_no_order)
+def stand_ins_open_the_shards(evidence: Evidence, verdicts: Verdicts) -> None:
+    for period in evidence.record.periods(BESIDE_A_DEAD_MACHINE):
+        accepted = (call for call in evidence.placed_during(period) if call.views and call.end < period.end)
+        open_again = {evidence.shard_of(call.customer) for call in accepted if not call.replayed}
+        for shard in evidence.shards:
+            verdicts.expect("D32", shard in open_again, "a shard stayed closed beside a dead machine", shard, period)
+
+
+CHECKS = (
+    stand_ins_open_the_shards,
+    poison_stays_put,
+    time_the_faults,
+    tally_the_lookups,
+    others_notice_nothing,
+    plans_fail_no_order,
+)
 CONCLUSIONS = (shards_return_soon, few_calls_are_repeated, plans_slow_nobody)

@@ -35,7 +35,7 @@ PROMISES = {
     "D2": "One version of an order is one state",
     "D3": "A wait ends at a change or when its time is up",
     "D4": "A key that may have executed is never sent again",
-    "D5": "Every answer is a documented one, and mistakes are named",
+    "D5": "Mistakes are named, and `unavailable` and `stale_token` have a cause",
     "D6": "No token, key or secret reaches a node's log",
     "D7": "No shard is starved of the limit, and none of the limit is lost",
     "D8": "Joins, drains and repairs end with three copies, spread evenly and over zones",
@@ -56,6 +56,14 @@ PROMISES = {
     "D23": "An order leaves its wait only by a pass, or by its timeout once that is due",
     "D24": "Only the provider's word ends a challenge, with or without a wake",
     "D25": "An order changes only by its amendment, which stands once it is acknowledged",
+    "D26": "Each of an order's waits shows its true state, and a pass that was acknowledged stands",
+    "D27": "Another card is tried once, within the order's tries, and never beside an earlier hold",
+    "D28": "No unit is refunded twice or shipped twice, and none that is left is refused",
+    "D29": "A try that was refused or said to be not executed never takes effect, however late it comes",
+    "D30": "The webhook gets every order's events, signed, in order and true",
+    "D31": "Staff do only what their scopes allow, changes name their authors, and a removed key stays removed",
+    "D32": "While a machine is away, its shards open again after a restart of another",
+    "D33": "Every answer is a documented one",
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, orders ended in every way, and lost keys were sent again",
 }
@@ -71,6 +79,7 @@ UNTIMED_PROMISES = (
     "D21",
     "D22",
 )
+MARKET_PROMISES = (*UNTIMED_PROMISES, "P12", "P13", "D16", "D33", *(f"D{number}" for number in range(23, 32)))
 STORIES_KEPT = 5
 
 

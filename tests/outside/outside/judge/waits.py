@@ -1,10 +1,11 @@
-"""What the manual promises of an order that waits. Each of these orders has one wait."""
+"""What the manual promises of an order that waits."""
 
 import math
 from collections.abc import Iterator
 from typing import Any
 
-from .evidence import Evidence, Order, group
+from ..record import FINAL, Call, Entry
+from .evidence import Evidence, Order, Sighting, group
 from .verdicts import Verdicts
 
 # For a wait at each place: the call that must precede its opening, and the call that it holds back.
@@ -27,28 +28,76 @@ def _earliest_timeout(order: Order, wait: dict[str, Any]) -> float:
     return (earlier[0].entry.at if earlier else order.sent) + float(wait["timeout"].removesuffix("s"))
 
 
+def _passes(evidence: Evidence) -> dict[tuple[str | None, str | None], list[Call]]:
+    return group(evidence.calls["pass"] + evidence.calls["amend"], lambda call: (call.order, call.name))
+
+
+def _held_back(order: Order, wait: dict[str, Any]) -> list[Entry]:
+    return [entry for entry in order.entries if entry.operation == BETWEEN[wait["before"]][1]]
+
+
 def a_wait_holds_its_step_back(evidence: Evidence, verdicts: Verdicts) -> None:
-    passes = group(evidence.calls["pass"] + evidence.calls["amend"], lambda call: call.order)
+    passes = _passes(evidence)
     for order, wait in _waiting(evidence):
-        passed = min((call.start for call in passes[order.id] if call.code not in REFUSALS), default=math.inf)
+        asked = passes[order.id, wait["name"]]
+        passed = min((call.start for call in asked if call.code not in REFUSALS), default=math.inf)
         allowed = min(passed, _earliest_timeout(order, wait) if wait["then"] == "pass" else math.inf)
-        held_back = (entry for entry in order.entries if entry.operation == BETWEEN[wait["before"]][1])
-        kept = all(allowed < entry.received + evidence.slack_s for entry in held_back)
+        kept = all(allowed < entry.received + evidence.slack_s for entry in _held_back(order, wait))
         verdicts.expect("D23", kept, "went on with neither a pass nor a timeout", order.intent, *order.entries)
 
 
 def a_timeout_cancels_only_when_due(evidence: Evidence, verdicts: Verdicts) -> None:
-    passed = {call.order for call in evidence.calls["pass"] + evidence.calls["amend"] if call.status == 202}
-    for order, wait in _waiting(evidence):
+    passed = {key for key, calls in _passes(evidence).items() if any(call.status == 202 for call in calls)}
+    for order in (order for order in evidence.orders.values() if order.waits()):
         for seen in (seen for seen in order.sightings if seen.view.reason == "wait_timed_out"):
-            due = wait["then"] == "cancel" and _earliest_timeout(order, wait) < seen.end + evidence.slack_s
+            cancelling = (wait for wait in order.waits() if wait["then"] == "cancel")
+            due = [wait for wait in cancelling if _earliest_timeout(order, wait) < seen.end + evidence.slack_s]
             verdicts.expect("D23", due, "timed out early, or against its terms", order.intent, seen, *order.entries)
-            verdicts.expect("D23", order.id not in passed, "timed out although its pass was acknowledged", seen)
+            unpassed = any((order.id, wait["name"]) not in passed for wait in due or order.waits())
+            verdicts.expect("D23", unpassed, "timed out although its pass was acknowledged", seen)
+
+
+def waits_show_their_true_state(evidence: Evidence, verdicts: Verdicts) -> None:
+    passes = _passes(evidence)
+    for order, wait in _waiting(evidence):
+        asked = passes[order.id, wait["name"]]
+        for seen in order.sightings:
+            if seen.view.waits or order.id not in evidence.record.returned:
+                lies = [*_lies(order, wait, seen, asked, evidence.slack_s)]
+                verdicts.expect("D26", not lies, "a wait is shown untruly", lies, wait, seen, *asked, *order.entries)
+        for refused in (call for call in asked if call.code == "wait_closed"):
+            later = (seen.view for seen in order.sightings if seen.start > refused.end)
+            ended = all(view.status in ("cancelled", "rejected") for view in later)
+            verdicts.expect("D26", ended, "wait_closed for an order that had not ended", refused, order.latest())
+
+
+def _lies(order: Order, wait: dict[str, Any], seen: Sighting, asked: list[Call], slack_s: float) -> Iterator[str]:
+    view = seen.view
+    if not (shown := view.wait(wait["name"])):
+        yield "it is missing"
+    elif shown.state != "passed":
+        if any(call.status == 202 and (call.end < seen.start or call.start == seen.start) for call in asked):
+            yield "its pass was acknowledged"
+        if view.status == "confirmed" or any(
+            entry.received + slack_s < seen.start for entry in _held_back(order, wait)
+        ):
+            yield "the order has gone past it"
+        if (shown.state == "closed") != (view.status in FINAL):
+            yield "it is closed if and only if the order has ended"
+    elif shown.timed_out:
+        if wait["then"] != "pass" or seen.end + slack_s < _earliest_timeout(order, wait):
+            yield "its timeout is early, or against its terms"
+    else:
+        # A pass that came too late can have left its note, which a recovery then shows.
+        noted = view.uncounted and view.status in ("cancelled", "rejected")
+        if not any(call.start < seen.end and (noted or call.code not in REFUSALS) for call in asked):
+            yield "nobody has passed it"
 
 
 def a_long_wait_keeps_a_hold(evidence: Evidence, verdicts: Verdicts) -> None:
     """The run must also have put that to the test."""
-    waiting = [order for order, _ in _waiting(evidence) if order.own_replays(math.inf)]
+    ended = max((entry.at for entry in evidence.record.ledger), default=0)
+    waiting = [order for order, _ in _waiting(evidence) if order.own_replays(ended)]
     if waiting:
         renewed = any(
             evidence.asked("replay", order) > hold.entry.at and order.effects["capture"]
@@ -58,4 +107,9 @@ def a_long_wait_keeps_a_hold(evidence: Evidence, verdicts: Verdicts) -> None:
         verdicts.expect("D23", renewed, "no wait renewed its hold and was then charged")
 
 
-CHECKS = (a_long_wait_keeps_a_hold, a_wait_holds_its_step_back, a_timeout_cancels_only_when_due)
+CHECKS = (
+    a_long_wait_keeps_a_hold,
+    a_wait_holds_its_step_back,
+    a_timeout_cancels_only_when_due,
+    waits_show_their_true_state,
+)

@@ -1,0 +1,67 @@
+"""What docs/checkout.md promises of another card. A token says what its bank and its shopper do.
+
+`effects` sees to it that an earlier hold has ended before the next card gets one.
+"""
+
+from itertools import groupby
+
+from ..record import Entry
+from .checkouts import had_its_renewal_declined
+from .evidence import Evidence, Order, group
+from .verdicts import Verdicts
+
+VERDICTS = ("authorized", "declined", "action_required")
+
+
+def _authorizations(order: Order) -> list[Entry]:
+    """Those that reached a bank, in their order."""
+    return [entry for entry in order.entries if entry.operation == "authorize" and entry.result in VERDICTS]
+
+
+def _card(entry: Entry) -> str:
+    return entry.contents["payment_token"]
+
+
+def each_card_is_tried_once_and_in_its_turn(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in (order for order in evidence.orders.values() if order.tries() > 1):
+        calls, first = _authorizations(order), order.intent.body["payment_token"]
+        story = order.intent, *order.cards, *order.entries
+        turns = [card for card, _ in groupby(map(_card, calls))]
+        verdicts.expect("D27", len(turns) <= order.tries(), "more cards than tries", *story)
+        verdicts.expect("D27", len(turns) == len(set(turns)), "went back to an earlier card", *story)
+        given = all(_card(entry) == first or order.given_at(_card(entry)) < entry.at for entry in calls)
+        verdicts.expect("D27", given, "a card that was never given, or was refused", *story)
+        declined = group((entry for entry in calls if entry.result == "declined"), _card)
+        # A decline that was never heard leaves the order stuck, and its replay tries that card again.
+        once = all(evidence.asked("replay", order) < again.at for each in declined.values() for again in each[1:])
+        verdicts.expect("D27", once, "a declined card was tried again", *story)
+
+
+def an_answer_tells_how_its_card_fared(evidence: Evidence, verdicts: Verdicts) -> None:
+    """Unless payment is down, or the order is being cancelled."""
+    for call in (call for call in evidence.calls["card"] if call.views):
+        order, view = evidence.orders[call.order], call.views[0]
+        tried = any(_card(entry) == call.card and entry.at < call.end for entry in _authorizations(order))
+        untried = view.status in ("stuck", "replaying", "cancelled") or view.uncounted
+        untried = untried or evidence.asked("cancel", order) < call.end
+        verdicts.expect("D27", tried or untried, "202 for a card that was not tried", call, *order.entries)
+
+
+def only_the_last_card_rejects(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        if order.tries() == 1 or not (calls := _authorizations(order)):
+            continue
+        rejected = [seen for seen in order.sightings if seen.view.reason == "payment_declined"]
+        if not rejected:
+            continue
+        story, last = (order.intent, rejected[0], *order.entries), calls[-1]
+        if had_its_renewal_declined(evidence, order):
+            continue
+        good = last.result == "authorized" or "_pass_" in _card(last)
+        verdicts.expect("D27", not good, "declined although its last card was good", *story)
+        if len({*map(_card, calls)}) < order.tries():
+            due = last.at + int(order.intent.body["payment"]["timeout"].removesuffix("s")) - evidence.slack_s
+            verdicts.expect("D27", due < rejected[0].end, "declined with a try and time left", *story)
+
+
+CHECKS = (each_card_is_tried_once_and_in_its_turn, an_answer_tells_how_its_card_fared, only_the_last_card_rejects)
