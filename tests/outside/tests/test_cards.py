@@ -2,7 +2,7 @@
 
 import unittest
 
-from outside.record import Entry, Record
+from outside.record import Entry, Record, Restore
 
 from .story import call, entry, honest_record, read, view
 from .test_judge import judge
@@ -68,3 +68,10 @@ class CardsTest(unittest.TestCase):
         self.assertEqual("", stories(declined_at(6.1)))
         self.assertIn("a try and time left", stories(declined_at(5)))
         self.assertIn("last card was good", stories(declined_at(9, tried("tok_1", 4, "bad"))))
+
+    def test_a_restore_ends_the_wait_for_a_card_but_not_a_challenge(self) -> None:
+        for result, wrong in (("declined", False), ("action_required", True)):
+            record = declined_at(5)
+            record.ledger[5] = record.ledger[5]._replace(result=result)
+            record.restores.append(Restore(3.5, 4, 4.5))
+            self.assertEqual(wrong, "a try and time left" in stories(record))

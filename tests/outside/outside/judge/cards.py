@@ -47,6 +47,13 @@ def an_answer_tells_how_its_card_fared(evidence: Evidence, verdicts: Verdicts) -
         verdicts.expect("D27", tried or untried, "202 for a card that was not tried", call, *order.entries)
 
 
+def _was_ended_by_a_restore(evidence: Evidence, order: Order, last: Entry) -> bool:
+    """A recovery ends the wait for another card, but not a challenge."""
+    declined = any(entry.result == "declined" and entry.at >= last.at for entry in order.entries)
+    shown = min(seen.end for seen in order.sightings if seen.view.status == "rejected")
+    return declined and any(last.at < restore.restored_at < shown for restore in evidence.record.restores)
+
+
 def only_the_last_card_rejects(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if order.tries() == 1 or not (calls := _authorizations(order)):
@@ -59,7 +66,7 @@ def only_the_last_card_rejects(evidence: Evidence, verdicts: Verdicts) -> None:
             continue
         good = last.result == "authorized" or "_pass_" in _card(last)
         verdicts.expect("D27", not good, "declined although its last card was good", *story)
-        if len({*map(_card, calls)}) < order.tries():
+        if len({*map(_card, calls)}) < order.tries() and not _was_ended_by_a_restore(evidence, order, last):
             due = last.at + int(order.intent.body["payment"]["timeout"].removesuffix("s")) - evidence.slack_s
             verdicts.expect("D27", due < rejected[0].end, "declined with a try and time left", *story)
 
