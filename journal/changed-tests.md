@@ -1030,3 +1030,8 @@ These follow [that fix](bugs/bug-restore-invents-a-decline.md).
 | The outside check, D24 | **Stricter.** No restore excuses a rejection | The same |
 | `verify`, P34 | **Stricter.** On every timeline, a challenge that did not fail rejects its order only after a `resume` at its timeout | It had skipped every order that a recovery rejected |
 | The simulation's `Closing` | **Wider in one way, narrower in another.** If a restore may have lost the shopper's card, its operator also dismisses a failed charge, and cancels an order that is stuck at payment. In every such case the dead letter must now say that it has no token | Seed 448009752586 met the stated limit with a confirmed order. No replay without a card can pay for it |
+## The manual's commands
+
+`ManualTest` took `recover --no-replay` for an option that does not exist, because it did not look at negated options. It now accepts those, and a new case shows that it still refuses the negation of any other option. Nobody else has read this change.
+
+`tests/manual/test` now also runs six guides. The README's `load` and `verify` have moved to the guide to a sale, where they are still run.

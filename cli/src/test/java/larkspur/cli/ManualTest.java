@@ -51,6 +51,12 @@ class ManualTest {
         assertThat(unknownIn(page)).containsExactly("larkspur recovr", "larkspur dead-letters list --reasons");
     }
 
+    @Test
+    void onlyAnOptionThatCanBeNegatedHasANegation() {
+        assertThat(unknownIn("`larkspur recover --no-replay --no-take-over`"))
+                .containsExactly("larkspur recover --no-take-over");
+    }
+
     private static List<String> unknownIn(String page) {
         CommandLine root = Larkspur.commandLine(Map.of());
         return CODE.matcher(page)
@@ -72,12 +78,15 @@ class ManualTest {
             String name = word.replaceFirst("=.*", "");
             if (command.getSubcommands().containsKey(word)) {
                 command = command.getSubcommands().get(word);
-            } else if (name.startsWith("--")
-                    ? command.getCommandSpec().findOption(name) == null
-                    : command.getParent() == null) {
+            } else if (name.startsWith("--") ? !hasOption(command, name) : command.getParent() == null) {
                 unknown.add(command.getCommandSpec().qualifiedName() + " " + name);
             }
         }
         return unknown;
+    }
+
+    private static boolean hasOption(CommandLine command, String name) {
+        return command.getCommandSpec().findOption(name) != null
+                || command.getCommandSpec().negatedOptionsMap().containsKey(name);
     }
 }
