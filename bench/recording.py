@@ -27,6 +27,8 @@ METRICS = {
     "backlog": "larkspur_backlog_orders",
     "unready": "larkspur_replicas_unready",
     "busy": "larkspur_loop_busy_ratio",
+    "archived": "larkspur_archive_orders_total",
+    "backup_lag": "larkspur_backup_lag_seconds",
     "answers": ACCEPTS.format("count", "}"),
     "answers_seconds": ACCEPTS.format("sum", "}"),
     "answers_in_50_ms": ACCEPTS.format("bucket", ',le="0.05"'),
