@@ -13,6 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param first null if there are none
  */
 public record Horizon(@Nullable Instant first) {
+    private static final int LARGEST_PAGE = 100;
+    private static final int USUAL_PAGE = 20;
+
+    /** Old orders would fill a large page only to be left out, and the last of them would have to come from the archive. */
+    int pageSize() {
+        return first == null ? LARGEST_PAGE : USUAL_PAGE;
+    }
+
     /** Only a page's last orders go, so an old order that stands before a newer one is still judged. */
     Exchange apply(Exchange answer) {
         if (first == null || !answer.hasList()) {

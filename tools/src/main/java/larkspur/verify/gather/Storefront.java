@@ -28,7 +28,6 @@ import tools.jackson.core.JacksonException;
  * So no thread is woken for a request, and a node gets them in few packets.
  */
 final class Storefront implements AutoCloseable {
-    private static final int PAGE = 100;
     /** Enough to fill a node's tick, and too few for several workers together to make it shed load. */
     private static final int IN_FLIGHT = 128;
 
@@ -72,10 +71,10 @@ final class Storefront implements AutoCloseable {
 
     void page(String customer, String cursor, Consumer<Exchange> then) {
         ListPage.Builder page =
-                ListPage.newBuilder().setLimit(PAGE).setCursor(cursor).setWalk(-1);
+                ListPage.newBuilder().setLimit(horizon.pageSize()).setCursor(cursor).setWalk(-1);
         queue(
                 customer,
-                requests.list(customer, PAGE, cursor),
+                requests.list(customer, horizon.pageSize(), cursor),
                 Exchange.newBuilder().setList(page),
                 answer -> then.accept(horizon.apply(answer)));
     }

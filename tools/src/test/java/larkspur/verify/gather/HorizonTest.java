@@ -31,6 +31,11 @@ class HorizonTest {
         assertThat(new Horizon(null).apply(page(11, 0))).isEqualTo(page(11, 0));
     }
 
+    @Test
+    void pagesAreSmallerWhereOldOrdersWouldFillThem() {
+        assertThat(horizon.pageSize()).isLessThan(new Horizon(null).pageSize());
+    }
+
     private static Exchange page(long... acceptedMicros) {
         Exchange.Builder page = Exchange.newBuilder().setNextCursor("more");
         page.getListBuilder();
