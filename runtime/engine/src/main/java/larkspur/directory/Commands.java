@@ -72,7 +72,8 @@ final class Commands {
             return new Refused("A cluster that was created with one node can't grow. Create one with three.");
         }
         if (clusterMap.seats().size() >= MOST_NODES) {
-            return new Refused("The cluster has used all of its " + MOST_NODES + " node numbers, and drained or gone nodes keep theirs. Start this node at the URL of a drained one,"
+            return new Refused("The cluster has used all of its " + MOST_NODES
+                    + " node numbers, and drained or gone nodes keep theirs. Start this node at the URL of a drained one,"
                     + " and resume that with `larkspur nodes resume`.");
         }
         for (String service : profile.getServicesList()) {

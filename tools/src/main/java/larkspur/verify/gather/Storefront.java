@@ -70,8 +70,10 @@ final class Storefront implements AutoCloseable {
     }
 
     void page(String customer, String cursor, Consumer<Exchange> then) {
-        ListPage.Builder page =
-                ListPage.newBuilder().setLimit(horizon.pageSize()).setCursor(cursor).setWalk(-1);
+        ListPage.Builder page = ListPage.newBuilder()
+                .setLimit(horizon.pageSize())
+                .setCursor(cursor)
+                .setWalk(-1);
         queue(
                 customer,
                 requests.list(customer, horizon.pageSize(), cursor),
