@@ -1,6 +1,6 @@
 """Records what one machine of `bench/fleet` does. Seconds count from the load's start.
 
-machine.csv has a row for each second, with the seconds of CPU and of disk that went to each use, and the bytes and packets.
+machine.csv has a row for each second, with the seconds of CPU and disk for each use, and the bytes and packets.
 nodes.csv has a row for each node every five seconds, from its metrics. stats.txt has a provider's counts of calls.
 """
 
@@ -108,7 +108,9 @@ class Recorder:
                 while process.poll() is None:
                     second = self.wait_for_next(1)
                     now, resident_mib = counters(process.pid)
-                    rows.writerow([second - 1, resident_mib, *(max(0, round(now[name] - before[name], 3)) for name in now)])
+                    rows.writerow(
+                        [second - 1, resident_mib, *(max(0, round(now[name] - before[name], 3)) for name in now)]
+                    )
                     before = now
         finally:
             if process.poll() is None:
@@ -132,8 +134,13 @@ class Recorder:
                 for place, url in enumerate(urls):
                     with suppress(OSError):
                         lines = self.get(f"{url}/metrics", {"Authorization": f"Bearer {operator_key}"}).splitlines()
-                        leads = sum(line.startswith("larkspur_backlog_limit") and float(line.split()[-1]) > 0 for line in lines)
-                        sums = (sum(float(line.split()[-1]) for line in lines if line.startswith(name)) for name in METRICS.values())
+                        leads = sum(
+                            line.startswith("larkspur_backlog_limit") and float(line.split()[-1]) > 0 for line in lines
+                        )
+                        sums = (
+                            sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+                            for name in METRICS.values()
+                        )
                         rows.writerow([second, place, leads, *(round(value, 3) for value in sums)])
 
     def record_provider(self, url: str) -> None:
