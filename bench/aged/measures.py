@@ -47,6 +47,12 @@ def sale(cluster: Cluster, rate: int, seconds: int) -> Figures:
     }
 
 
+def cold_sale(cluster: Cluster, rate: int, seconds: int) -> Figures:
+    """The same from an empty page cache, since a node with 4 GiB can cache only a fiftieth of a week's orders."""
+    cluster.evict()
+    return sale(cluster, rate, seconds)
+
+
 @contextmanager
 def cold(cluster: Cluster, spent: Counter[tuple[str, str]]) -> Iterator[None]:
     """Evicts the files twice a second, and adds up what the nodes use meanwhile."""
@@ -250,5 +256,5 @@ def restore_early(cluster: Cluster, rate: int, seconds: int) -> Figures:
 
 
 ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
-    each.__name__: each for each in (start, sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
+    each.__name__: each for each in (start, sale, cold_sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
 }
