@@ -95,6 +95,6 @@ The erasure's reads of the archive could not be told from the scrubber's, so onl
 
 - An order is still written four times in its first day, which is 820 of its bytes. Fewer levels would make lists read more files.
 - Erasing a customer reads and rewrites about one file of the archive for each day of its history. By arithmetic, at 8 MB a second a node keeps up with about 800 erasures a day with a year archived, and with a fifth of that with five years.
-- A list that needs the archive is completed by the node that took the request. Its cache of 512 blocks of indexes must therefore cover every shard, and in a large fleet most such lists fetch a block again. The shard's leader could look them up instead.
+- A list that needs the archive is completed by the node that took the request. Its cache of indexes must therefore cover every shard. The shard's leader could look them up instead. [Other lists cost no call](lists-and-the-archive.md).
 - An export of archived minutes walks the archive's whole index.
 - The listings, the weekly check and the list of slices grow with the archive. The first two rest so as to keep to a small share of a core, and so take longer instead.

@@ -47,8 +47,22 @@ On twelve machines, 192 shards without any orders kept their store at six cores.
 | A minute at rest | 312 | 20 | The row that marks a shipped segment woke the dormant shard, which then saved its clock, which was shipped and marked again. Entries of only clocks and marks now call for no mark |
 | The first half minute or so | 555 | 207 | That, and every node read the folder of every group. With over 24 groups the nodes now take the first group's word for a minute, and ask more seldom as they wait |
 
-**The first cure was taken back.** With it, `SilentWitnessTest.aPowerCutInAnOutageOfTheStoreWaitsForItOnlyWithBackupWait` failed: after a power cut in an outage of the store, a shard without `backup-wait` answered 503. Why is not traced.
+**The first cure was taken back.** With it, `SilentWitnessTest.aPowerCutInAnOutageOfTheStoreWaitsForItOnlyWithBackupWait` failed: after a power cut in an outage of the store, a shard without `backup-wait` answered 503.
 So an idle shard makes 312 calls a minute again, and the first half minute's figure is only known to be under 300. The cure is `idle-shards-rest-beside-their-backup.patch` in `experiments/unfinished`.
+
+The test is right. A cold start does without the store only if the shard has [recorded it as absent](lease.md#which-witnesses-are-enough), and a shard learns that the store is down only when a segment of its own is 3 s late.
+The needless segments are therefore also the only probe that an idle shard has. These trials were variants of that test, with the store down and then a power cut:
+
+| The shard | Without the cure | With it |
+|---|---|---|
+| Has just taken an order, and the store is down for 5 s | Opens | Stays closed |
+| The same, and it takes another order in the outage | Opens | Opens |
+| The same as the first, for 60 s | Opens | Opens |
+| Has been idle for 20 to 31 s, and the store is down for 5 s | Opens in 8 of 12 trials | Opens in none |
+
+So the cure costs no order and no answer, but it widens the time in which a power cut keeps an idle shop closed until the store is back. The last row also shows that the manual's 3 s held only for a busy shard: an idle one first waits up to 4 s for its next segment.
+A safe cure needs one probe of the store for each node, about every second, whose silence counts for all the shards that it leads. That changes when an absence is recorded, so it belongs in the lease's model first, and was not begun so close to a release.
+It would save nothing under load, where every shard ships a segment a second anyway.
 
 ## What is left
 

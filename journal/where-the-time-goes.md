@@ -106,7 +106,7 @@ Twelve machines of eight cores each ran eight nodes, with 192 shards and TLS. Th
 **The first run** was of 185d7e7a, with a backup and an archive in one SeaweedFS, and orders due for the archive after two minutes. The nodes accepted 100,000 a second for five minutes, with an accept p99 of mostly 35 to 200 ms. It was **not verified**,
 since three of the warehouse's twelve simulators fell behind and never recovered. It showed five faults of ours:
 
-- With an archive on, nearly every list waited for the archive's store, also before anything had been archived. Their p99 was 60 to 130 ms at 3,000 orders a second, and 3 s once the store was slow.
+- With an archive on, nearly every list waited for the archive's store, also before anything had been archived. Their p99 was 60 to 130 ms at 3,000 orders a second, and 3 s once the store was slow. [That has its own entry](lists-and-the-archive.md).
 - With no orders at all, 192 shards' backups kept the store at six cores, and their retries fought each other.
 - Joining nodes used the store before they had its keys, and raised a false alarm.
 - The disks were mostly reserved for others, so every node called its empty disk nearly full, and prepared no log.
