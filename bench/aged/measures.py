@@ -104,7 +104,11 @@ def export(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
     except subprocess.TimeoutExpired:
         return {"seconds": f"over {EXPORT_PATIENCE_SECONDS}"}
     spent = cluster.usage() - before
-    return {**figures, "loop_cpu_s": round(spent["loop", "micros"] / 1e6, 1), "loop_kib_from_disk": spent["loop", "from_disk"] >> 10}
+    return {
+        **figures,
+        "loop_cpu_s": round(spent["loop", "micros"] / 1e6, 1),
+        "loop_kib_from_disk": spent["loop", "from_disk"] >> 10,
+    }
 
 
 def rejoin(cluster: Cluster, node: int) -> Figures:
@@ -112,7 +116,11 @@ def rejoin(cluster: Cluster, node: int) -> Figures:
     wanted = {shard: index for (holder, shard), index in cluster.indexes("commit_index").items() if holder == 0}
     began = time.monotonic()
     cluster.start(node)
-    wait_for(lambda: all(cluster.indexes("commit_index").get((node, shard), -1) >= at for shard, at in wanted.items()), 3600, 0.5)
+    wait_for(
+        lambda: all(cluster.indexes("commit_index").get((node, shard), -1) >= at for shard, at in wanted.items()),
+        3600,
+        0.5,
+    )
     seconds = time.monotonic() - began
     written = int(Path(f"/proc/{cluster.pid(node)}/io").read_text().split("write_bytes: ")[1].split()[0]) // MIB
     return {"seconds": round(seconds, 1), "written_mib": written, "mib_a_second": round(written / seconds)}
@@ -136,7 +144,7 @@ def rebuild(cluster: Cluster, _rate: int, _seconds: int) -> Figures:
 
 
 def archive(cluster: Cluster, _rate: int, seconds: int) -> Figures:
-    """Has the oldest day archived, watches that for a while, and restarts the first node. The sweep goes on afterwards."""
+    """Has the oldest day archived, watches that for a while, and restarts the first node. The sweep then goes on."""
     place = cluster.folder / "archive"
     place.mkdir(mode=0o700, exist_ok=True)
     age_minutes = int(time.time() // 60) - old_orders.minutes(cluster)[24 * 60][0] // 60_000
@@ -188,11 +196,18 @@ def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:
     parts: dict[Path, int] = {}
 
     def stored() -> int:
-        parts.update({part: part.stat().st_size for part in place.glob("*/*/*/bases/*/part-*.copy") if part not in parts})
+        parts.update(
+            {part: part.stat().st_size for part in place.glob("*/*/*/bases/*/part-*.copy") if part not in parts}
+        )
         return sum(parts.values())
 
     cluster.run("settings", f"backup={place}", "backup-keep=1m")
-    wait_for(lambda: all(node["backup"]["store"] and not node["backup"]["groups_without_base"] for node in cluster.ask("/v1/cluster")["nodes"]))
+    wait_for(
+        lambda: all(
+            node["backup"]["store"] and not node["backup"]["groups_without_base"]
+            for node in cluster.ask("/v1/cluster")["nodes"]
+        )
+    )
     first, rows = stored(), size_of(cluster.stores(0))
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, rate, seconds, "plain")
@@ -207,7 +222,10 @@ def backup(cluster: Cluster, rate: int, seconds: int) -> Figures:
 
 
 def restore(cluster: Cluster, rate: int, seconds: int, options: tuple[str, ...] = ()) -> Figures:
-    """Kills all nodes in the last second of a load, and restores the backup that the measure `backup` has made. Times count from the start of that."""
+    """Kills all nodes in the last second of a load, and restores the backup that the measure `backup` has made.
+
+    Times count from the start of the restore.
+    """
     with ThreadPoolExecutor() as threads:
         load = threads.submit(cluster.load, rate, seconds, "plain")
         goal = old_orders.accepted(cluster) + rate * (seconds - 1)
@@ -238,7 +256,14 @@ def restore(cluster: Cluster, rate: int, seconds: int, options: tuple[str, ...] 
         note("open_s")
         figures["undecided"] = sum(shard["undecided"] for shard in cluster.ask("/v1/recovery")["shards"])
         load = threads.submit(cluster.load, rate, 10, "plain")
-        wait_for(lambda: not any(next(cluster.stores(node).glob("*/rows/absent.list"), None) for node in range(len(cluster.nodes()))), 3600)
+        wait_for(
+            lambda: (
+                not any(
+                    next(cluster.stores(node).glob("*/rows/absent.list"), None) for node in range(len(cluster.nodes()))
+                )
+            ),
+            3600,
+        )
         note("whole_s")
         recovery.exception()
     cluster.run("recover", "--replay")
@@ -256,5 +281,6 @@ def restore_early(cluster: Cluster, rate: int, seconds: int) -> Figures:
 
 
 ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
-    each.__name__: each for each in (start, sale, cold_sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
+    each.__name__: each
+    for each in (start, sale, cold_sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
 }
