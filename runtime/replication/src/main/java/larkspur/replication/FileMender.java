@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.FilePiece;
 import larkspur.replication.v1.FileRequest;
 import larkspur.storage.Corruption;
 import larkspur.storage.DiskFull;
 import larkspur.storage.FileRepairs;
+import larkspur.storage.Rows;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,16 +88,14 @@ final class FileMender {
     }
 
     void serve(Replica replica, int node, FileRequest request) {
-        FilePiece.Builder answer = FilePiece.newBuilder().setRequest(request);
+        FilePiece.Builder answer = FilePiece.newBuilder().setRequest(request).setUnusable(true);
         Reader reader = new Reader(replica, node);
-        FileRepairs repairs = replica.repairs()
-                .filter(own -> own.damageOf(request.getName()).isEmpty())
-                .orElse(null);
+        Supplier<Optional<Corruption>> read = readingOf(replica, answer);
         long lineage = replica.lineage();
-        if (repairs == null) {
-            replica.send(node, Envelope.newBuilder().setFilePiece(answer.setUnusable(true)));
+        if (read == null) {
+            replica.send(node, Envelope.newBuilder().setFilePiece(answer));
         } else if (served.add(reader)) {
-            host.rowsWorker.call(() -> read(repairs, answer), damage -> {
+            host.rowsWorker.call(read, damage -> {
                 served.remove(reader);
                 replica.send(node, Envelope.newBuilder().setFilePiece(answer));
                 damage.ifPresent(found -> replica.noteDamage(found, lineage));
@@ -103,19 +103,41 @@ final class FileMender {
         }
     }
 
-    /** Fills the answer in. */
+    /** The work that fills the answer in, and returns any new damage. Null if this replica can't help. */
+    private static @Nullable Supplier<Optional<Corruption>> readingOf(Replica replica, FilePiece.Builder answer) {
+        FileRequest request = answer.getRequest();
+        // The asker may be the only one that could send new rows, once it has this file.
+        if (replica.hasLostRows()) {
+            return () -> {
+                replica.folder()
+                        .salvage(request.getName(), request.getOffset(), PIECE_BYTES)
+                        .ifPresent(piece -> fill(answer, piece));
+                return Optional.empty();
+            };
+        }
+        // An empty replica knows no file, but has no snapshot for which the asker should give up its rows.
+        Rows rows = replica.rows();
+        if (rows == null || rows.applied().index() == 0) {
+            return null;
+        }
+        FileRepairs repairs = replica.repairs()
+                .filter(own -> own.damageOf(request.getName()).isEmpty())
+                .orElse(null);
+        return repairs == null ? null : () -> read(repairs, answer);
+    }
+
     private static Optional<Corruption> read(FileRepairs repairs, FilePiece.Builder answer) {
         try {
             repairs.read(answer.getRequest().getName(), answer.getRequest().getOffset(), PIECE_BYTES)
-                    .ifPresentOrElse(
-                            piece -> answer.setData(UnsafeByteOperations.unsafeWrap(piece.bytes()))
-                                    .setSizeOfFile(piece.sizeOfFile()),
-                            () -> answer.setUnknown(true));
+                    .ifPresentOrElse(piece -> fill(answer, piece), () -> answer.setUnknown(true));
             return Optional.empty();
         } catch (Corruption damage) {
-            answer.setUnusable(true);
             return Optional.of(damage);
         }
+    }
+
+    private static void fill(FilePiece.Builder answer, FileRepairs.Piece piece) {
+        answer.setData(UnsafeByteOperations.unsafeWrap(piece.bytes())).setSizeOfFile(piece.sizeOfFile());
     }
 
     /** One round of the peers. */

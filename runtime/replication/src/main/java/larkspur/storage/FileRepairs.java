@@ -21,7 +21,18 @@ public final class FileRepairs {
 
     /** Some of a sealed file's bytes. */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Piece(long sizeOfFile, byte[] bytes) {}
+    public record Piece(long sizeOfFile, byte[] bytes) {
+        /** It reads the whole file through before its first piece. */
+        static Piece read(Disk disk, String folder, String name, long offset, int mostBytes) {
+            if (offset == 0) {
+                SealedName.verify(disk, folder, name);
+            }
+            try (Disk.File file = disk.open(folder + "/" + name)) {
+                int length = Math.clamp(file.size() - offset, 0, mostBytes);
+                return new Piece(file.size(), length == 0 ? new byte[0] : file.read(offset, length));
+            }
+        }
+    }
 
     private final FileSet files;
     private final NavigableMap<String, Corruption> damaged = new ConcurrentSkipListMap<>();
@@ -73,7 +84,7 @@ public final class FileRepairs {
     }
 
     /**
-     * For a peer. It reads the whole file through before its first piece. Call it on the thread that writes the database.
+     * For a peer. Call it on the thread that writes the database.
      *
      * @return nothing if this database has no such file
      */
@@ -83,13 +94,7 @@ public final class FileRepairs {
             if (!files.sealed().names.contains(name) || files.absent.has(name)) {
                 return Optional.empty();
             }
-            if (offset == 0) {
-                SealedName.verify(files.disk(), files.folder(), name);
-            }
-            try (Disk.File file = files.disk().open(files.folder() + "/" + name)) {
-                int length = Math.clamp(file.size() - offset, 0, mostBytes);
-                return Optional.of(new Piece(file.size(), length == 0 ? new byte[0] : file.read(offset, length)));
-            }
+            return Optional.of(Piece.read(files.disk(), files.folder(), name, offset, mostBytes));
         } finally {
             files.release();
         }

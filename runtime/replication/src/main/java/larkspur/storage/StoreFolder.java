@@ -3,6 +3,7 @@ package larkspur.storage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -278,6 +279,17 @@ public final class StoreFolder {
             return true;
         } catch (Corruption _) {
             return false;
+        }
+    }
+
+    /** For a peer, from rows that are lost and closed. Returns nothing unless they have a sound copy of this sealed file. */
+    public Optional<FileRepairs.Piece> salvage(String name, long offset, int mostBytes) {
+        try {
+            return SealedName.is(name) && disk.list(path(ROWS)).contains(name)
+                    ? Optional.of(FileRepairs.Piece.read(disk, path(ROWS), name, offset, mostBytes))
+                    : Optional.empty();
+        } catch (Corruption _) {
+            return Optional.empty();
         }
     }
 

@@ -156,6 +156,43 @@ class SealedReplicasTest {
     }
 
     @Test
+    void replicasThatHaveGivenUpTheirRowsStillMendTheOnlyPeerThatCanSendThemNewOnes() {
+        NODES.forEach(cluster::start);
+        writeFor(30);
+        List<String> names = List.copyOf(sealedOn(0));
+        NODES.forEach(cluster::kill);
+        cluster.disk(0).flipBit(ROWS + "/" + names.getLast(), 9);
+        for (int node : List.of(1, 2)) {
+            names.stream().limit(9).forEach(name -> cluster.disk(node).takeAway(ROWS + "/" + name, false));
+        }
+        cluster.disk(0).takeAway(ROWS + "/" + names.get(9), false);
+        cluster.disk(1).flipBit(ROWS + "/" + names.get(9), 9);
+
+        NODES.forEach(cluster::start);
+        simulation.runUntil(() -> isLost(1) && isLost(2), Duration.ofSeconds(1));
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(NODES).noneMatch(this::isLost).noneMatch(this::awaitsCopy);
+        NODES.forEach(node -> sealedOn(node).forEach(name -> SealedName.verify(cluster.disk(node), ROWS, name)));
+    }
+
+    @Test
+    void anEmptyPeerDoesNotMakeTheOthersGiveUpTheirRowsForAFileThatNoneHas() {
+        NODES.forEach(cluster::start);
+        writeFor(30);
+        String name = sealedOn(0).iterator().next();
+        NODES.forEach(node -> cluster.disk(node).flipBit(ROWS + "/" + name, 9));
+        runWithNoneLost(120);
+
+        cluster.kill(2);
+        cluster.disk(2).wipe();
+        cluster.start(2);
+        runWithNoneLost(60);
+
+        assertThat(List.of(0, 1)).allMatch(this::awaitsCopy);
+    }
+
+    @Test
     void aReplicaWhosePeersHaveGatheredTheDamagedFileTakesASnapshot() {
         NODES.forEach(cluster::start);
         writeFor(2);
