@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs commands of docs/deploy.md as they are printed. */
 class DeployGuideIT {
@@ -28,5 +30,20 @@ class DeployGuideIT {
         String first = Files.readString(settings);
         Run.of(shell, "");
         assertThat(settings).content().contains("cluster-secret=").isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", ""})
+    void aMachinesOptionsAreTakenWithOrWithoutAZone(String zone, @TempDir Path folder) throws Exception {
+        String step = Files.readString(Path.of("../docs/deploy.md"))
+                .replaceFirst("(?s).*\n(printf [^\n]*>>)/etc/larkspur/(node.properties)\n.*", "$1$2");
+        String init = Launcher.command(List.of()).getFirst() + " init --config node.properties --data-dir data";
+        ProcessBuilder shell = Run.command()
+                .command("bash", "-ec", "ID=0 ZONE=%s; %s; %s".formatted(zone, step, init))
+                .directory(folder.toFile());
+
+        Run.of(shell, "").succeeded();
+
+        assertThat(folder.resolve("node.properties")).content().contains("id=0").contains(zone);
     }
 }
