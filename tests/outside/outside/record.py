@@ -226,6 +226,10 @@ class Letter(NamedTuple):
     customer: str
     order: str
     reason: str
+    error: str | None = None
+
+    def lacks_a_card(self) -> bool:
+        return "no payment token" in (self.error or "")
 
 
 class Event(NamedTuple):

@@ -2,7 +2,7 @@
 
 import unittest
 
-from outside.record import Entry, Record, Restore
+from outside.record import Entry, Letter, Record, Restore
 
 from .story import call, entry, honest_record, read, view
 from .test_judge import judge
@@ -75,3 +75,10 @@ class CardsTest(unittest.TestCase):
             record.ledger[5] = record.ledger[5]._replace(result=result)
             record.restores.append(Restore(3.5, 4, 4.5))
             self.assertEqual(wrong, "a try and time left" in stories(record))
+
+    def test_only_a_card_from_after_the_copy_may_be_lost(self) -> None:
+        for copied_at, wrong in ((1, False), (3, True)):
+            record = second_card()
+            record.restores.append(Restore(copied_at, 4, 4.5))
+            record.letters.append(Letter(5, 6, "payment", "ada", "good", "hold_expired", "no payment token was kept"))
+            self.assertEqual(wrong, "has lost its card" in stories(record))

@@ -5,9 +5,10 @@
 
 from itertools import groupby
 
-from ..record import Entry
+from ..record import Entry, Letter
 from .checkouts import had_its_renewal_declined
 from .evidence import Evidence, Order, group
+from .restores import forgotten
 from .verdicts import Verdicts
 
 VERDICTS = ("authorized", "declined", "action_required")
@@ -71,4 +72,16 @@ def only_the_last_card_rejects(evidence: Evidence, verdicts: Verdicts) -> None:
             verdicts.expect("D27", due < rejected[0].end, "declined with a try and time left", *story)
 
 
-CHECKS = (each_card_is_tried_once_and_in_its_turn, an_answer_tells_how_its_card_fared, only_the_last_card_rejects)
+def only_a_restore_loses_a_card(evidence: Evidence, verdicts: Verdicts) -> None:
+    for letter in filter(Letter.lacks_a_card, evidence.record.letters):
+        order = evidence.orders[letter.order]
+        lost = any(forgotten(evidence.record.restores, call.start, call.end) for call in order.cards)
+        verdicts.expect("D27", lost, "an order has lost its card", letter, *order.cards, *order.entries)
+
+
+CHECKS = (
+    only_a_restore_loses_a_card,
+    each_card_is_tried_once_and_in_its_turn,
+    an_answer_tells_how_its_card_fared,
+    only_the_last_card_rejects,
+)
