@@ -23,8 +23,12 @@ LAUNCHER = Path(__file__).resolve().parents[3] / "larkspur"
 
 
 class Cluster:
-    def __init__(self, folder: Path, port: int, size: int, launcher: Path) -> None:
+    def __init__(self, folder: Path, port: int, size: int, launcher: Path, cut_bytes: int | None = None) -> None:
         self._launcher = launcher
+        self._environment = dict(os.environ)
+        if cut_bytes:
+            flags = os.environ.get("LARKSPUR_JAVA_OPTS", "")
+            self._environment["LARKSPUR_JAVA_OPTS"] = f"{flags} -Dlarkspur.cutBytes={cut_bytes}"
         self.folder = folder
         self.archive = folder.with_name("archive")
         self.backup = folder.with_name("backup")
@@ -55,11 +59,11 @@ class Cluster:
     async def mark_restored(self) -> None:
         await self._larkspur("restore")
 
-    async def restore_from_backup(self, before: float | None) -> None:
+    async def restore_from_backup(self, before: float | None, open_early: bool) -> None:
         for node in self.members:
             await asyncio.to_thread(shutil.rmtree, self.data_dir(node))
         until = [f"--before={datetime.fromtimestamp(before, UTC):%FT%TZ}"] if before else []
-        await self._larkspur("restore", f"--from={self.backup}", *until)
+        await self._larkspur("restore", f"--from={self.backup}", *until, *["--open-early"] * open_early)
 
     async def change_setting(self, *assignments: str) -> None:
         """An adapter that fails to note the change has it repeated, as docs/restore.md says."""
@@ -76,7 +80,7 @@ class Cluster:
 
     async def _larkspur(self, command: str, *options: str) -> str:
         arguments = [self._launcher, command, "--dir", self.folder, *options]
-        done = await asyncio.to_thread(subprocess.run, arguments, capture_output=True, text=True)
+        done = await asyncio.to_thread(subprocess.run, arguments, capture_output=True, text=True, env=self._environment)
         if done.returncode:
             raise RuntimeError(f"larkspur {command} failed: {done.stdout}{done.stderr}")
         return done.stdout
@@ -132,6 +136,9 @@ class Cluster:
     def data_dir(self, node: int) -> Path:
         return Path(self.info["nodes"][node]["data_dir"])
 
+    def has_sealed_files(self) -> bool:
+        return any(self.folder.glob("data/node-*/stores/**/sealed-*.sst"))
+
     def log(self, node: int) -> Path:
         return Path(self.info["nodes"][node]["log"])
 
@@ -142,7 +149,7 @@ class Cluster:
             if node >= self.size:
                 others = (self.nodes[other].url for other in self.members if other != node)
                 command = [*command, "--join", ",".join(others)]
-            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True, env=self._environment)
         self._pidfds[node] = os.pidfd_open(process.pid)
 
     def supervise(self, node: int) -> None:

@@ -53,6 +53,21 @@ class MachineFaults:
             await asyncio.sleep(self._trial.dice.choice((0, AWAY_S)))
             self._start(nodes)
 
+    async def starve(self) -> None:
+        """It runs for a tenth of the time, in pauses too short for an election, and so must turn orders away."""
+        async with self._fault("a machine starved of CPU", None) as nodes:
+            for _ in range(60):
+                await self._cluster.freeze(nodes)
+                await asyncio.sleep(0.13)
+                self._cluster.thaw(nodes)
+                await asyncio.sleep(0.02)
+
+    async def destroy(self) -> None:
+        """Another machine then loses its disks too, so the rebuilt copies must be whole."""
+        self._trial.dice.shuffle(self._machines)
+        await self._trial.moves.destroy_for_good(self._machines.pop())
+        await self.wipe()
+
     async def roll_back(self) -> None:
         """To folders from before the staff's key was removed."""
         async with self._fault("a machine rolled back", None) as nodes:
@@ -106,12 +121,14 @@ async def play_machines(trial: Trial) -> None:
     trial.shoppers.long_wait_s = HOLD_LIFETIME_S + 10
     await faults.roll_back()
     in_a_split, *alone = trial.dice.sample((faults.kill, faults.freeze, faults.cut_off, faults.wipe), 4)
-    rest = faults.restart_beside_a_dead_one, trial.nodes.kill_all, trial.nodes.starve
+    rest = faults.restart_beside_a_dead_one, trial.nodes.kill_all, faults.starve
     plays = *alone, *rest, partial(trial.moves.split_with, in_a_split), partial(_suffer_an_outage, trial)
     for left, play in zip(count(len(plays), -1), trial.dice.sample(plays, len(plays))):
-        if left == 3:
+        if left == 1:
             trial.shoppers.long_wait_s = 0  # or the last ones would outlast the run
         await play()
+    await faults.destroy()
+    _expect_sealed_files(trial)
 
 
 async def play_market_copies(trial: Trial) -> None:
@@ -126,7 +143,13 @@ async def play_market_copies(trial: Trial) -> None:
 async def play_market_backups(trial: Trial) -> None:
     await _be_unreliable(trial)
     trial.shoppers.revoked = await trial.staff.rotate()
-    await play_backups(trial)
+    await play_backups(trial, open_early=True)
+    _expect_sealed_files(trial)
+
+
+def _expect_sealed_files(trial: Trial) -> None:
+    if not trial.cluster.has_sealed_files():
+        raise RuntimeError("no order was sealed")
 
 
 async def _be_unreliable(trial: Trial) -> None:

@@ -136,6 +136,14 @@ class Moves:
             await self._replace(node)
         await self.await_rest()
 
+    async def destroy_for_good(self, nodes: Sequence[int]) -> None:
+        """Their replicas are rebuilt on the others, and nothing replaces them."""
+        await self._cluster.change_setting(f"repair-after={REPAIR_AFTER_S}s")
+        async with self._faults.fault("a machine destroyed", nodes, moves_leaders=True):
+            await asyncio.gather(*map(self._destroy, nodes))
+            await self._await_state(nodes, "lost")
+            await self.await_rest()
+
     async def lose_a_zone(self) -> None:
         """Its replicas are rebuilt in the other two, and then its nodes return with what they had."""
         zone = self._cluster.zones[self._dice.choice(self._cluster.members)]

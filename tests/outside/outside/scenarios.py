@@ -215,7 +215,8 @@ async def _poison(trial: Trial) -> None:
     trial.recorder.add(Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False))
 
 
-_market = partial(Scenario, market=True, shards=6, archive_after_s=8, balances=False, rate=60, linger_s=5, limit_s=720)
+CUT_BYTES = 32 * 1024  # a cut every few seconds, and a gathering every two minutes
+_market = partial(Scenario, market=True, shards=6, balances=False, rate=60, linger_s=5, limit_s=720)
 
 # The lanes run side by side, and each lane's scenarios in turn.
 LANES = (
@@ -277,16 +278,29 @@ LANES = (
             play_machines,
             nodes=8,
             machines=4,
+            cut_bytes=CUT_BYTES,
+            archive_after_s=30,
             shards=8,
             prepare=Cluster.route_through_proxy,
             budget_s=8,
-            promises=(*MARKET_PROMISES, "D1", "D8", "D32"),
+            promises=(*MARKET_PROMISES, "D8", "D32"),
         ),
         _market(
-            "market-copies", play_market_copies, meddling=False, budget_s=BUDGET_S, promises=(*MARKET_PROMISES, "D17")
+            "market-copies",
+            play_market_copies,
+            archive_after_s=8,
+            meddling=False,
+            budget_s=BUDGET_S,
+            promises=(*MARKET_PROMISES, "D17"),
         ),
         _market(
-            "market-backups", play_market_backups, nodes=4, backup=True, budget_s=8, promises=(*MARKET_PROMISES, "D17")
+            "market-backups",
+            play_market_backups,
+            nodes=4,
+            cut_bytes=CUT_BYTES,
+            backup=True,
+            budget_s=8,
+            promises=(*MARKET_PROMISES, "D17"),
         ),
     ),
 )

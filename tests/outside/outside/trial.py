@@ -41,6 +41,7 @@ class Scenario:
     prepare: Callable[[Cluster], Awaitable[None]] | None = None
     repair_after_s: int = 60
     archive_after_s: int | None = None
+    cut_bytes: int | None = None  # after which a shard seals its finished orders; no run reaches the usual 96 MiB
     meddling: bool = True
     feed: bool = False
     market: bool = False  # shoppers who use every feature, named staff, and a webhook
@@ -169,7 +170,7 @@ class Trial:
 
 
 async def conduct(scenario: Scenario, folder: Path, port: int, seed: int, launcher: Path) -> None:
-    cluster = Cluster(folder / "cluster", port, scenario.nodes, launcher)
+    cluster = Cluster(folder / "cluster", port, scenario.nodes, launcher, scenario.cut_bytes)
     broker = Broker(folder / "kafka", port + BROKER_PORT)
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(folder)))

@@ -79,7 +79,7 @@ UNTIMED_PROMISES = (
     "D21",
     "D22",
 )
-MARKET_PROMISES = (*UNTIMED_PROMISES, "P12", "P13", "D16", "D33", *(f"D{number}" for number in range(23, 32)))
+MARKET_PROMISES = (*UNTIMED_PROMISES, "P12", "P13", "D1", "D16", "D33", *(f"D{number}" for number in range(23, 32)))
 STORIES_KEPT = 5
 
 
