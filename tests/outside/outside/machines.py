@@ -153,6 +153,8 @@ def _expect_sealed_files(trial: Trial) -> None:
 
 
 async def _be_unreliable(trial: Trial) -> None:
+    """With no last guard at the adapters, a mistake of the nodes shows as a second effect."""
+    await trial.providers.put("settings", {"guard": False})
     await trial.providers.be_unreliable(share=0.005, reset_share=0.0005)
     trial.receiver.fail(0.05)
 

@@ -280,6 +280,7 @@ LANES = (
             machines=4,
             cut_bytes=CUT_BYTES,
             archive_after_s=30,
+            meddling=False,  # a bulk replay would explain every second hold
             shards=8,
             prepare=Cluster.route_through_proxy,
             budget_s=8,
