@@ -85,3 +85,10 @@ and the checkers may still ask for every order. The two waits had different caus
 
 With the operator's word added to the two old commits, both seeds came to rest and passed every check. My earlier guess, that the surviving maps lacked the removal, was half of the first cause.
 `HoldTest.emptyNodesGoOnThoughTheSurvivorWasNeverToldThatTheRemovalHadCommitted` fails without the first mend, and `LostDisksTest.twoEmptyNodesGoOnAtAnOperatorsWord` plays the second.
+
+## A fork beside a stand-in
+
+In seed 10018838 a node fell silent while its shard was getting ready to split. The directory asks for a split only with all replicas in place, but the stand-in came between that and the fork.
+The child inherited it as a learner. A stand-in gets no rows and so makes no child, and the map names a child only once it runs. After a power cut the child's two voters waited for the stand-in for good, and the parent waited for the child.
+
+A leader now gives the split up for the moment if its group has a learner. That only narrows when a fork may happen, so the models stand. `SplitTest.aShardThatGetsAStandInWithinItsSplitDoesNotFork` plays it.

@@ -203,6 +203,10 @@ final class Splitter {
     }
 
     private Optional<String> objection() {
+        // The map asked for the split with all replicas in place, but a stand-in or a repair may have come since.
+        if (store.hasLearner()) {
+            return Optional.of("all its replicas to be up and in place");
+        }
         List<String> reasons = new ArrayList<>();
         for (ServiceRuntime service : services) {
             if (service.store.attempt(

@@ -206,6 +206,11 @@ final class LeaderStore implements Store {
     }
 
     @Override
+    public boolean hasLearner() {
+        return consensus.members().getLearnersCount() > 0;
+    }
+
+    @Override
     public Optional<Fork> lastFork() {
         return Optional.ofNullable(ForkRow.in(draft));
     }

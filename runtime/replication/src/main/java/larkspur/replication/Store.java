@@ -102,6 +102,11 @@ public interface Store {
      */
     void fork(int shard);
 
+    /** Whether a member is no voter. It may never get the rows, so a group that is forked now could wait for it at each start. */
+    default boolean hasLearner() {
+        return false;
+    }
+
     /** The shard that was last forked from these rows. In a new group that is its own. */
     Optional<Fork> lastFork();
 

@@ -119,6 +119,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean hasLearner() {
+        return inner.hasLearner();
+    }
+
+    @Override
     public Optional<Fork> lastFork() {
         return inner.lastFork();
     }

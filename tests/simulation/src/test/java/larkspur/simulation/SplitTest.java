@@ -313,6 +313,34 @@ class SplitTest {
         });
     }
 
+    /** A stand-in gets no rows, and so no child. Until the map has that child, nothing else could open it after a restart. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 2500, 3000})
+    void aShardThatGetsAStandInWithinItsSplitDoesNotFork(int askedAfterMillis) {
+        Duration second = Duration.ofSeconds(1);
+        Plan plan = Plan.scripted(List.of("", "", "", ""), 1, 1000, Duration.ofMinutes(15), second, SimulatedCluster.SMALL, 30);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.idle(10);
+            Fleet fleet = shop.world.fleet;
+            GroupId parent = new GroupId("orders", 0);
+            int victim = fleet.newestMap().groupPlacement(parent).getTarget(2);
+            fleet.cluster().losePower(victim);
+            shop.world.simulation.runFor(Duration.ofMillis(askedAfterMillis));
+            fleet.leaders().onSplitStep(_ -> shop.takeDown(Provider.PAYMENT));
+            shop.askForShards(2);
+            shop.world.simulation.runUntil(
+                    () -> fleet.newestMap().groupPlacement(parent).getRecorded().getLearnersCount() > 0,
+                    Duration.ofMinutes(1));
+            fleet.leaders().onSplitStep(_ -> {});
+            shop.heal();
+            shop.idle(5);
+
+            assertThat(shop.world.story.counts()).doesNotContainKey("forks begun");
+            fleet.startIfDead(victim);
+            shop.awaitShards(2);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void bothHalvesServeThoughOneNodeIsLateForTheForkAndAnotherDies(int victim) {
