@@ -26,7 +26,7 @@ It was also meant: a timeout left the same records as a challenge that was still
 | `declined`, or a `resume` that was | Rejected | The same |
 | A challenge that was open at its last `resume` | Rejected | The same |
 | A challenge that is open, processing, or voided with no such `resume` | Rejected | Voided and parked. A lost order is cancelled, as any other |
-| A decline, then another authorization's key with no verdict | Rejected with the earlier card's code | Parked, since the order went on |
+| A decline, then another card's key with no verdict | Rejected with the earlier card's code | Parked, since the order went on |
 | A check found it sold out, then an authorization | Rejected as `out_of_stock` | Parked. The order went on without that answer, and a pass may have dropped that line |
 | `out_of_stock` or `undeliverable` as the last verdict | Rejected | The same, but by that word and not by the lack of another |
 | A partial reservation, or a pass's note | No ending | The same |
@@ -42,6 +42,11 @@ We first meant to compare the declines in the records with the cards that intake
 Now the first key of a card that replaces another has a 32-bit hash of its token, and a recovery keeps only the token that the latest such key names.
 
 In seed 448009752586 the card was given after the copy and was truly lost. The order was booked, its hold expired, and it read `charge: failed` with a dead letter, as the guarantees state. The simulation's operator knew that limit only for stuck orders.
+
+## A wrong guess
+
+The first fix took the last authorization in the ledger for the latest, with or without a verdict. But a look-up lists the calls without one apart, and they come last. So a try that had failed before a decline reopened the order.
+Seed 10021749 showed that within twenty minutes. The keys' timelines and counts now tell which is later, and only a key that names another card counts.
 
 ## Tests
 

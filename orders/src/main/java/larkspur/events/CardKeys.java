@@ -1,6 +1,8 @@
 package larkspur.events;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.spi.CallKey;
@@ -13,6 +15,12 @@ import larkspur.spi.v1.Verdict;
 public final class CardKeys {
     private static final String CARD = "-card";
     private static final Pattern NAME = Pattern.compile(CARD + "([0-9]+)");
+    private static final Pattern TIMELINE = Pattern.compile("-t([0-9]{1,18})-");
+    private static final Pattern TRIES = Pattern.compile("-try([0-9]{1,18})$");
+
+    /** A look-up lists the calls without a verdict apart, so only the keys tell which came first. */
+    private static final Comparator<String> BY_AGE = Comparator.<String>comparingLong(key -> Long.parseLong(groupIn(TIMELINE, key, "0")))
+            .thenComparingLong(key -> Long.parseLong(groupIn(TRIES, key, "0")));
 
     private CardKeys() {}
 
@@ -28,12 +36,26 @@ public final class CardKeys {
 
     /** The name of the last card that has replaced another, or "" if none has. */
     public static String latestIn(List<Verdict> calls) {
-        return calls.reversed().stream()
+        return lastNaming(calls).map(key -> groupIn(NAME, key, "")).orElse("");
+    }
+
+    /** Whether another card was sent after this authorization, even if it got no verdict. */
+    public static boolean wasFollowed(Verdict authorization, List<Verdict> calls) {
+        return lastNaming(calls)
+                .filter(key -> BY_AGE.compare(key, authorization.getKey()) > 0)
+                .isPresent();
+    }
+
+    private static Optional<String> lastNaming(List<Verdict> calls) {
+        return calls.stream()
                 .filter(call -> call.getOperation().equals(Operation.AUTHORIZE.word()))
-                .map(call -> NAME.matcher(call.getKey()))
-                .filter(Matcher::find)
-                .map(name -> name.group(1))
-                .findFirst()
-                .orElse("");
+                .map(Verdict::getKey)
+                .filter(NAME.asPredicate())
+                .max(BY_AGE);
+    }
+
+    private static String groupIn(Pattern part, String key, String otherwise) {
+        Matcher found = part.matcher(key);
+        return found.find() ? found.group(1) : otherwise;
     }
 }

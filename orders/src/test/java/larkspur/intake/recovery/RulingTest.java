@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A call is written as operation:result. An undo may add :reason, or :count for the tries in its key. A resume adds :series. */
+/** A call is written as operation:result. An undo may add :reason, or :count for the tries in its key. Any call may add :-series. */
 class RulingTest {
     private static final String ORDER = "ord_1";
     private static final String BOOKED = "authorize:authorized reserve:reserved book:booked";
@@ -54,7 +54,8 @@ class RulingTest {
     @ParameterizedTest
     @CsvSource({
         "authorize:declined, Declined",
-        "authorize: authorize:declined, Declined",
+        "authorize:declined:2 authorize::1, Declined",
+        "authorize:declined authorize:declined:-t1 authorize::-card7, Declined",
         "authorize:action_required resume:declined:-of1-r1, Declined",
         "authorize:action_required resume:action_required:-of1-r1-last, Declined",
         BOOKED + " void:voided authorize:declined, Declined",
@@ -77,7 +78,7 @@ class RulingTest {
         "authorize:action_required resume::-of1-r1-last",
         "authorize:action_required resume:action_required:-of1-r1-last resume:authorized:-of1-r1-last",
         "authorize:action_required resume:declined:-of1-r1 void:voided authorize:action_required",
-        "authorize:declined authorize:",
+        "authorize:declined authorize::-card7",
         "authorize:authorized void:voided authorize:action_required",
         "check:out_of_stock authorize:",
         "check:out_of_stock authorize:authorized"
