@@ -1035,3 +1035,10 @@ These follow [that fix](bugs/bug-restore-invents-a-decline.md).
 `ManualTest` took `recover --no-replay` for an option that does not exist, because it did not look at negated options. It now accepts those, and a new case shows that it still refuses the negation of any other option. Nobody else has read this change.
 
 `tests/manual/test` now also runs six guides. The README's `load` and `verify` have moved to the guide to a sale, where they are still run.
+
+## Seeds of the last sweep
+
+| Seed | Change | Why |
+|---|---|---|
+| 10004523 | The simulation's operator also declares a destroyed node `gone` if destroyed nodes on two machines are most of their zone. No judge changed | Two of a zone's three nodes were destroyed. The cluster [waits an hour](../docs/cluster.md#when-a-node-a-machine-or-a-zone-is-silent) for such a zone, as the manual says, and the run allows three minutes |
+| 64010023576 | The simulation's operator takes a restore that lost the shopper's card as the cause of a dead letter that says so | Such an order used to be rejected. It is now parked, and its replay finds no card |

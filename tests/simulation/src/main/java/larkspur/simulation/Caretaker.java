@@ -224,7 +224,7 @@ final class Caretaker {
                 }
             }
             case FORGOTTEN -> {
-                if (isWaitedFor(node) || isLongLeaderless()) {
+                if (isWaitedFor(node) || isLongLeaderless() || hasLostMostOfItsZone(node)) {
                     wish(node, Wish.GONE);
                 }
             }
@@ -263,6 +263,20 @@ final class Caretaker {
             story.count("nodes switched off", 1);
             fleet.retire(node);
         }
+    }
+
+    /** The cluster takes that for the zone's outage, and waits 60 times as long, unless an operator says that the nodes won't return. */
+    private boolean hasLostMostOfItsZone(int node) {
+        String zone = fleet.profile(node).getZone();
+        List<NodeRecord> active = fleet.newestMap().seats().stream()
+                .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE
+                        && seat.getProfile().getZone().equals(zone))
+                .toList();
+        List<String> lost = active.stream()
+                .filter(seat -> wishFor(seat.getNode()) == Wish.FORGOTTEN)
+                .map(seat -> Location.of(seat.getProfile()).machine())
+                .toList();
+        return !zone.isEmpty() && 2 * lost.size() > active.size() && lost.stream().distinct().count() > 1;
     }
 
     private boolean isWaitedFor(int node) {

@@ -92,7 +92,7 @@ final class Closing {
                     then -> world.clients.shop(
                             Clients.reading(letter.order),
                             answer -> then.accept(answer.getOrdersCount() > 0 ? answer.getOrders(0) : null)));
-            boolean lostItsCard = letter.lacksAToken() && mayHaveLostItsCard(order);
+            boolean lostItsCard = letter.lacksAToken() && Operators.mayHaveLostItsCard(world, order);
             if ((Recollection.hasNoBasket(order) || needsItsShopper(order) || lostItsCard)
                     && order.getCharge().equals("failed")) {
                 world.story.count("orders that no replay could pay for", 1);
@@ -113,18 +113,6 @@ final class Closing {
                 comeToRest();
             }
         }
-    }
-
-    /** Its shopper gave another card after a copy that was then put back. The first card is never used again. */
-    private boolean mayHaveLostItsCard(SeenOrder order) {
-        return world.clients.history().stream()
-                .filter(exchange -> exchange.getRead().hasCard()
-                        && exchange.getHttpStatus() / 100 != 4
-                        && exchange.getRead().getOrderId().equals(order.getId()))
-                .anyMatch(card -> world.backups.forks().all().stream()
-                        .anyMatch(fork -> fork.kind() != Fork.Kind.TWIN
-                                && card.getSentMicros() < fork.startMicros()
-                                && fork.copyMicros() < card.getAnsweredMicros()));
     }
 
     /** The card whose hold has expired asks for a challenge, and so was declined without its shopper. */
@@ -148,7 +136,7 @@ final class Closing {
 
     private record Letter(SeenOrder order, String service, String reason, String error) {
         boolean lacksAToken() {
-            return error.contains("no payment token was kept") || error.contains("authorize must say has been lost");
+            return error.contains("no payment token was kept") || error.startsWith(Operators.NO_CARD);
         }
     }
 
@@ -166,7 +154,7 @@ final class Closing {
                                                 ? page
                                                 : null)))
                 .get("dead_letters");
-        letters.forEach(letter -> Operators.requireExplained(letter, world.plan));
+        letters.forEach(letter -> Operators.requireExplained(letter, world));
         return letters.valueStream()
                 .map(letter -> new Letter(
                         Operators.orderOf(letter),

@@ -12,11 +12,12 @@ import tools.jackson.databind.JsonNode;
 /** Operators who don't talk to each other, and replay, cancel and dismiss while the faults go on. */
 final class Operators {
     static final String DEAD_LETTERS = "/v1/dead-letters?limit=100";
+    static final String NO_CARD = "what its authorize must say has been lost";
 
     private static final Set<Fault> PROCESSING_FAULTS =
             Set.of(Fault.BROKEN_PROXY, Fault.POISONED_BUILD, Fault.POISONED_RULES);
 
-    private final Plan plan;
+    private final World world;
     private final Loop loop;
     private final Dice dice;
     private final Story story;
@@ -26,7 +27,7 @@ final class Operators {
     private boolean working = true;
 
     Operators(World world) {
-        this.plan = world.plan;
+        this.world = world;
         this.loop = world.simulation.loop();
         this.dice = world.dice();
         this.story = world.story;
@@ -49,17 +50,33 @@ final class Operators {
     }
 
     /** A rule that throws only parks its event, and a replay may then hide the bug. So each letter must have a cause. */
-    static void requireExplained(JsonNode letter, Plan plan) {
+    static void requireExplained(JsonNode letter, World world) {
         String error = letter.get("error").asString();
         boolean blamesTheRules =
                 letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
         // A recovery that files a letter anew keeps its reason, but not its error.
         boolean refiled = (error.startsWith("it was unfinished") || error.startsWith("capture has no known outcome"))
-                && !Collections.disjoint(plan.faults(), PROCESSING_FAULTS);
+                && !Collections.disjoint(world.plan.faults(), PROCESSING_FAULTS);
         boolean explained = refiled || error.contains("a drill") || error.endsWith("was answered 400");
+        // A later recovery may have filed this one anew too.
+        explained |= (error.startsWith(NO_CARD) || error.startsWith("it was unfinished"))
+                && blamesTheRules
+                && mayHaveLostItsCard(world, orderOf(letter));
         if (blamesTheRules && !explained) {
             throw new AssertionError("No fault explains the dead letter " + letter);
         }
+    }
+
+    /** Its shopper gave another card after a copy that was then put back. The first card is never used again. */
+    static boolean mayHaveLostItsCard(World world, SeenOrder order) {
+        return world.clients.history().stream()
+                .filter(exchange -> exchange.getRead().hasCard()
+                        && exchange.getHttpStatus() / 100 != 4
+                        && exchange.getRead().getOrderId().equals(order.getId()))
+                .anyMatch(card -> world.backups.forks().all().stream()
+                        .anyMatch(fork -> fork.kind() != Fork.Kind.TWIN
+                                && card.getSentMicros() < fork.startMicros()
+                                && fork.copyMicros() < card.getAnsweredMicros()));
     }
 
     private void act() {
@@ -80,7 +97,7 @@ final class Operators {
             return;
         }
         for (JsonNode letter : page.get("dead_letters")) {
-            requireExplained(letter, plan);
+            requireExplained(letter, world);
             story.count(
                     "dead letters seen: " + letter.get("service").asString() + " "
                             + letter.get("reason").asString()
