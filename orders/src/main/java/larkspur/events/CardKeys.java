@@ -19,7 +19,8 @@ public final class CardKeys {
     private static final Pattern TRIES = Pattern.compile("-try([0-9]{1,18})$");
 
     /** A look-up lists the calls without a verdict apart, so only the keys tell which came first. */
-    private static final Comparator<String> BY_AGE = Comparator.<String>comparingLong(key -> Long.parseLong(groupIn(TIMELINE, key, "0")))
+    private static final Comparator<String> BY_AGE = Comparator.<String>comparingLong(
+                    key -> Long.parseLong(groupIn(TIMELINE, key, "0")))
             .thenComparingLong(key -> Long.parseLong(groupIn(TRIES, key, "0")));
 
     private CardKeys() {}

@@ -80,8 +80,11 @@ public final class Passes {
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
                 wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
-        // A refusal would deny an amendment that the order shows. After a change of leader, even its own request comes as a repeat.
-        boolean amended = request.hasAmendment() && new AmendingPass(request).isPartOf(order.getAmendment()) && !Amendments.lacksAddress(order.getAmendment());
+        // A refusal would deny an amendment that the order shows. After a change of leader, even its own request comes
+        // as a repeat.
+        boolean amended = request.hasAmendment()
+                && new AmendingPass(request).isPartOf(order.getAmendment())
+                && !Amendments.lacksAddress(order.getAmendment());
         return passed && (amended || order.getStatus() != Status.CANCELLED)
                 ? accepted(request, order)
                 : Storefront.refuse(Refusal.WAIT_CLOSED);

@@ -276,7 +276,9 @@ final class Caretaker {
                 .filter(seat -> wishFor(seat.getNode()) == Wish.FORGOTTEN)
                 .map(seat -> Location.of(seat.getProfile()).machine())
                 .toList();
-        return !zone.isEmpty() && 2 * lost.size() > active.size() && lost.stream().distinct().count() > 1;
+        return !zone.isEmpty()
+                && 2 * lost.size() > active.size()
+                && lost.stream().distinct().count() > 1;
     }
 
     private boolean isWaitedFor(int node) {

@@ -111,13 +111,15 @@ class AmendmentsTest {
         run(shop -> {
             SeenOrder order = place(shop, waiting(shop, "shipping", "confirm"));
             shop.fail("refuse unbook");
-            assertThat(shop.askOnce(Amenders.amending(order, "gate0", fewer())).getHttpStatus()).isEqualTo(503);
+            assertThat(shop.askOnce(Amenders.amending(order, "gate0", fewer())).getHttpStatus())
+                    .isEqualTo(503);
             shop.heal();
             shop.idle(10);
             shop.intervene("cancel", order);
 
             assertThat(pass(shop, order, fewer()).getOrders(0).getTotal()).isEqualTo(AMENDED_TOTAL);
-            assertThat(pass(shop, order, fewer().setShipTo(elsewhere())).getProblem()).isEqualTo("wait_closed");
+            assertThat(pass(shop, order, fewer().setShipTo(elsewhere())).getProblem())
+                    .isEqualTo("wait_closed");
         });
     }
 

@@ -318,7 +318,8 @@ class SplitTest {
     @ValueSource(ints = {2000, 2500, 3000})
     void aShardThatGetsAStandInWithinItsSplitDoesNotFork(int askedAfterMillis) {
         Duration second = Duration.ofSeconds(1);
-        Plan plan = Plan.scripted(List.of("", "", "", ""), 1, 1000, Duration.ofMinutes(15), second, SimulatedCluster.SMALL, 30);
+        Plan plan = Plan.scripted(
+                List.of("", "", "", ""), 1, 1000, Duration.ofMinutes(15), second, SimulatedCluster.SMALL, 30);
         Shop.run(plan, Plant.NONE, shop -> {
             shop.idle(10);
             Fleet fleet = shop.world.fleet;
