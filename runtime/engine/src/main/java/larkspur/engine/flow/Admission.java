@@ -20,8 +20,8 @@ public final class Admission {
     /** A loop that was this busy before it lagged has met its capacity, and not a stall. It gets only the reserve. */
     private static final double FULL = 0.9;
 
-    /** At the floor's rate, which makes a second of a sale. When one begins, a node has a low former rate and is at its slowest. */
-    private static final double RESERVE_SECONDS = 8;
+    /** At the floor's rate, which makes three seconds of a sale. When one begins, a node has a low former rate and is at its slowest. */
+    private static final double RESERVE_SECONDS = 20;
 
     /** A part of an order's cost comes at once, and shows in the load within this time. */
     private static final double RECENT_SECONDS = 0.5;
@@ -46,6 +46,15 @@ public final class Admission {
     private static final double BRAKE_FROM_NANOS = 60e6;
 
     private static final double FULL_BRAKE_NANOS = 200e6;
+
+    /**
+     * Both times are this many times as long while hardly anybody is refused, since a queue then carries the node through its stalls. With
+     * twice as much, orders ended in doubt in an overload.
+     */
+    private static final double MOST_SLACK = 2.5;
+
+    /** With so many refusals for each order taken, a queue would only slow the reads, and there is no slack. */
+    private static final double REFUSALS_THAT_END_SLACK = 0.5;
 
     /** The orders of a stall arrive together. With less, each stall would turn some away from a node that has room. */
     private static final double BURST_SECONDS = 0.25;
@@ -147,7 +156,8 @@ public final class Admission {
         refusedPerSecond /= 1 + seconds / RECENT_SECONDS;
         lastingPerSecond /= 1 + seconds / LASTING_SECONDS;
         long behindNanos = load.behindNanos(now);
-        boolean lags = behindNanos > BRAKE_FROM_NANOS;
+        double feltNanos = behindNanos / slack();
+        boolean lags = feltNanos > BRAKE_FROM_NANOS;
         if (!lags) {
             // A surge drains it before the lag shows.
             double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;
@@ -162,11 +172,16 @@ public final class Admission {
             return;
         }
         followWhatFits(seconds, lags);
-        double unbraked = Math.clamp((FULL_BRAKE_NANOS - behindNanos) / (FULL_BRAKE_NANOS - BRAKE_FROM_NANOS), 0, 1);
+        double unbraked = Math.clamp((FULL_BRAKE_NANOS - feltNanos) / (FULL_BRAKE_NANOS - BRAKE_FROM_NANOS), 0, 1);
         double allowed = Math.max(floorPerSecond, unbraked * limitPerSecond);
         overdraft = allowed * OVERDRAFT_SECONDS;
         credit = Math.clamp(credit + allowed * seconds, -overdraft - 1, allowed * BURST_SECONDS);
         precedence.allow(allowed * seconds);
+    }
+
+    private double slack() {
+        double depth = Math.min(1, refusedPerSecond / (REFUSALS_THAT_END_SLACK * recentPerSecond + 1));
+        return MOST_SLACK - depth * (MOST_SLACK - 1);
     }
 
     /** The steady rate of orders that would load the loop as it is loaded now. */

@@ -61,6 +61,16 @@ class SteadyAdmissionTest {
         assertThat(mostQueued).isLessThan(500 * CAPACITY_A_MILLI);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60, 80, 100})
+    void aNodeThatHasRoomBetweenItsStallsSoonTurnsNobodyAway(int stallMillis) {
+        offer(4, 8000);
+        offer(8, 4000);
+        offerThroughStalls(stallMillis, 8);
+
+        assertThat(offerThroughStalls(stallMillis, 20)).isEqualTo(20 * 4 * 800);
+    }
+
     /** Each customer tries 20 times in a second, and a lottery would let nearly all of them in. */
     @Test
     void oneCustomersTriesFareAlikeAndEveryCustomerGetsATurn() {
@@ -72,6 +82,15 @@ class SteadyAdmissionTest {
 
         offer(20, 120_000);
         assertThat(takenBuckets.cardinality()).isEqualTo(BUCKETS);
+    }
+
+    private int offerThroughStalls(int stallMillis, int stalls) {
+        int taken = 0;
+        for (int stall = 0; stall < stalls; stall++) {
+            queued += stallMillis * CAPACITY_A_MILLI;
+            taken += offer(4, 800);
+        }
+        return taken;
     }
 
     /** Returns how many were taken. */
