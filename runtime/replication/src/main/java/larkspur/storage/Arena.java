@@ -107,8 +107,8 @@ final class Arena {
         return lengthAt(slab(row), offset(row) + 1);
     }
 
-    int prefixHash(int row) {
-        return Key.prefixHash(slab(row), keyAt(row), keyLength(row));
+    int prefix(int row) {
+        return Key.prefix(slab(row), keyAt(row), keyLength(row));
     }
 
     int keyByte(int row, int index) {

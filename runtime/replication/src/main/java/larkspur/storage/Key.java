@@ -141,12 +141,13 @@ public final class Key implements Comparable<Key> {
                 && Arrays.equals(bytes, 0, PREFIX_BYTES, other.bytes, 0, PREFIX_BYTES);
     }
 
-    int prefixHash() {
-        return prefixHash(bytes, 0, bytes.length);
+    /** The bytes of the prefix that follow the table's, as a number. A table's keys whose prefixes differ are in their order. */
+    int prefix() {
+        return prefix(bytes, 0, bytes.length);
     }
 
-    static int prefixHash(byte[] bytes, int at, int keyLength) {
-        return hash(bytes, at, at + Math.min(keyLength, PREFIX_BYTES));
+    static int prefix(byte[] bytes, int at, int keyLength) {
+        return (int) (head(bytes, at + 1, at + keyLength) >> Integer.SIZE);
     }
 
     boolean isBefore(Key other) {

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Function;
 import larkspur.storage.Effect.Kind;
@@ -169,7 +168,7 @@ final class Layer {
     /** Walks one table of this layer and of those below it, as one. */
     Cursor over(Cursor below, Key from, Key to) {
         RowMap table = tables[from.table()];
-        return table == null || (table.isEmpty() && ranges.isEmpty()) ? below : new Merged(table, below, from, to);
+        return table == null || (table.isEmpty() && ranges.isEmpty()) ? below : new Merged(table, below, to);
     }
 
     private @Nullable Range rangeHolding(Key key) {
@@ -183,7 +182,6 @@ final class Layer {
 
     private final class Merged implements Cursor {
         private final RowMap rows;
-        private final NavigableSet<Key> sorted;
         private final Cursor below;
         private final Key to;
         private Iterator<Key> ownKeys = Collections.emptyIterator();
@@ -192,9 +190,8 @@ final class Layer {
         /** The current row, unless that comes from below. */
         private int current = NONE;
 
-        Merged(RowMap rows, Cursor below, Key from, Key to) {
+        Merged(RowMap rows, Cursor below, Key to) {
             this.rows = rows;
-            this.sorted = rows.sortedKeys(from, to);
             this.below = below;
             this.to = to;
         }
@@ -204,7 +201,7 @@ final class Layer {
             if (!from.isBefore(to)) {
                 return null;
             }
-            ownKeys = sorted.subSet(from, to).iterator();
+            ownKeys = rows.keys(from, to);
             ownKey = ownKeys.hasNext() ? ownKeys.next() : null;
             belowKey = below.seek(from);
             return settle();

@@ -3,7 +3,10 @@ package larkspur.storage;
 import static larkspur.storage.Arena.NONE;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.NavigableSet;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -103,7 +106,7 @@ final class RowMap {
             // Most of it is of rows that have gone.
             prefixes = null;
         } else if (prefixes != null) {
-            prefixes.add(arena.prefixHash(row), hash);
+            prefixes.add(arena.prefix(row), hash);
         }
         largestSize = Math.max(largestSize, ++size);
         if (size > slots.length / 2) {
@@ -128,14 +131,14 @@ final class RowMap {
         slots[hole] = 0;
     }
 
-    /** At least the keys in this range. */
-    NavigableSet<Key> sortedKeys(Key from, Key to) {
-        if (sorted == null && from.sharesPrefix(to)) {
-            NavigableSet<Key> few = new TreeSet<>();
-            if (prefixes().find(from.prefixHash(), MOST_IN_PREFIX, hash -> addKeys(hash, few))) {
-                return few;
-            }
-        }
+    /** The keys of a range that is not empty, in order. The table must not change meanwhile. */
+    Iterator<Key> keys(Key from, Key to) {
+        // A table that is only ever scanned widely is a queue, whose keys mostly share one prefix.
+        boolean byPrefix = sorted == null && (prefixes != null || from.sharesPrefix(to));
+        return byPrefix ? new KeysByPrefix(from, to) : tree().subSet(from, to).iterator();
+    }
+
+    private NavigableSet<Key> tree() {
         if (sorted == null) {
             sorted = new TreeSet<>(inOrder().mapToObj(arena::key).toList());
             prefixes = null;
@@ -148,17 +151,69 @@ final class RowMap {
             prefixes = new PrefixIndex();
             for (long slot : slots) {
                 if (slot != 0) {
-                    prefixes.add(arena.prefixHash((int) slot), hashIn(slot));
+                    prefixes.add(arena.prefix((int) slot), hashIn(slot));
                 }
             }
         }
         return prefixes;
     }
 
-    private void addKeys(int hash, Set<Key> keys) {
-        for (int slot = wrap(hash); slots[slot] != 0; slot = wrap(slot + 1)) {
-            if (hashIn(slots[slot]) == hash) {
-                keys.add(arena.key(rowAt(slot)));
+    /** Sorts the keys of one prefix at a time, and goes on in the tree if one has too many. */
+    private final class KeysByPrefix implements Iterator<Key> {
+        private final PrefixIndex index = prefixes();
+        private final Key from;
+        private final Key to;
+        private final long lastPrefix;
+        private Iterator<Key> keys = Collections.emptyIterator();
+        private @Nullable Key given;
+        private long prefix;
+
+        KeysByPrefix(Key from, Key to) {
+            this.from = from;
+            this.to = to;
+            this.lastPrefix = to.table() == from.table() ? to.prefix() : Integer.MAX_VALUE;
+            take(from.prefix());
+        }
+
+        @Override
+        public boolean hasNext() {
+            while (!keys.hasNext() && prefix < lastPrefix) {
+                prefix = index.after((int) prefix);
+                if (prefix <= lastPrefix) {
+                    take((int) prefix);
+                }
+            }
+            return keys.hasNext();
+        }
+
+        @Override
+        public Key next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            given = keys.next();
+            return given;
+        }
+
+        private void take(int wanted) {
+            NavigableSet<Key> few = new TreeSet<>();
+            if (index.find(wanted, MOST_IN_PREFIX, hash -> addKeys(hash, wanted, few))) {
+                prefix = wanted;
+                keys = few.iterator();
+            } else {
+                prefix = PrefixIndex.END;
+                keys = tree().subSet(given == null ? from : given, given == null, to, false).iterator();
+            }
+        }
+
+        private void addKeys(int hash, int wanted, Set<Key> few) {
+            for (int slot = wrap(hash); slots[slot] != 0; slot = wrap(slot + 1)) {
+                if (hashIn(slots[slot]) == hash) {
+                    Key key = arena.key(rowAt(slot));
+                    if (key.prefix() == wanted && !key.isBefore(from) && key.isBefore(to)) {
+                        few.add(key);
+                    }
+                }
             }
         }
     }

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,48 @@ class LayerTest {
         assertThat(written).containsExactlyElementsOf(model.values());
         keys.forEach(key -> layer.forget(key, null));
         assertThat(layer.heapBytes()).isZero();
+    }
+
+    /** With the largest count, one prefix has too many rows to be sorted for each scan, and the sweep meets it halfway. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 600, 6000})
+    void sweepsATableThatIsAlsoScannedByPrefix(int count) {
+        Random random = new Random(count);
+        Layer layer = new Layer();
+        RowMap table = layer.table(1);
+        for (int round = 0; round < 5; round++) {
+            layer.clear();
+            NavigableSet<Key> model = new TreeSet<>();
+            Key listed = Key.in(1, ByteString.copyFrom(new byte[] {0, 0, 0, 0}));
+            assertThat(table.keys(listed, Key.in(1, ByteString.copyFrom(new byte[] {0, 0, 0, 0, 1}))))
+                    .isExhausted();
+            for (int step = 1; step <= count; step++) {
+                Key key = inTableOne(random);
+                if (random.nextInt(8) == 0 && model.ceiling(key) instanceof Key gone) {
+                    model.remove(gone);
+                    layer.forget(gone, null);
+                } else {
+                    model.add(key);
+                    layer.put(new EffectBuffer().only(new Effect(Effect.Kind.PUT, key, ByteString.EMPTY)), null);
+                }
+                if (random.nextInt(count) < 20 || step == count) {
+                    Key from = step == count ? Key.startOf(1) : inTableOne(random);
+                    Key to = step == count || random.nextBoolean() ? Key.startOf(2) : inTableOne(random);
+                    if (from.isBefore(to)) {
+                        assertThat(table.keys(from, to)).toIterable().containsExactlyElementsOf(model.subSet(from, to));
+                    }
+                }
+            }
+        }
+    }
+
+    private static Key inTableOne(Random random) {
+        ByteString rest = randomKey(random).toByteString();
+        return Key.in(
+                1,
+                random.nextInt(5) == 0
+                        ? ByteString.copyFrom(new byte[] {127, 0, 0, 1}).concat(rest)
+                        : rest);
     }
 
     private static Key randomKey(Random random) {
