@@ -25,6 +25,9 @@ final class Gaps {
     private final BitSet tablesWithDeletes = new BitSet(Key.TABLES);
     private final BitSet tablesWithGaps = new BitSet(Key.TABLES);
 
+    /** The tables and prefixes at which recent scans began. */
+    private final long[] recentStarts = new long[MOST_GAPS];
+
     /** The first key, from this one on, that may have a row. */
     Key skip(Key from) {
         Map.Entry<Key, Key> gap = tablesWithGaps.get(from.table()) ? gaps.floorEntry(from) : null;
@@ -34,9 +37,21 @@ final class Gaps {
     /** @param first the first row that a scan of this range has found */
     void scanned(Key from, Key to, @Nullable Key first) {
         boolean unused = first == null && from.bytes().length <= BYTES_OF_A_START;
-        if (unused || tablesWithDeletes.get(from.table())) {
+        if (unused || (tablesWithDeletes.get(from.table()) && mayBeRepeated(from))) {
             add(from, first == null ? to : first);
         }
+    }
+
+    /** A customer's list or a step of a sweep is not. Its gap would only slow the table's writes, and push out the queues' gaps. */
+    private boolean mayBeRepeated(Key from) {
+        if (from.bytes().length <= BYTES_OF_A_START) {
+            return true;
+        }
+        long start = (long) from.prefix() << Byte.SIZE | from.table();
+        int place = Math.floorMod(Key.mix(start), recentStarts.length);
+        boolean seen = recentStarts[place] == start;
+        recentStarts[place] = start;
+        return seen;
     }
 
     private void add(Key from, Key to) {
