@@ -202,7 +202,8 @@ final class RowMap {
                 keys = few.iterator();
             } else {
                 prefix = PrefixIndex.END;
-                keys = tree().subSet(given == null ? from : given, given == null, to, false).iterator();
+                keys = tree().subSet(given == null ? from : given, given == null, to, false)
+                        .iterator();
             }
         }
 

@@ -66,7 +66,8 @@ class LayerTest {
                     .isExhausted();
             for (int step = 1; step <= count; step++) {
                 Key key = inTableOne(random);
-                if (random.nextInt(8) == 0 && model.ceiling(key) instanceof Key gone) {
+                Key gone = model.ceiling(key);
+                if (random.nextInt(8) == 0 && gone != null) {
                     model.remove(gone);
                     layer.forget(gone, null);
                 } else {
