@@ -99,3 +99,12 @@ so its orders were never placed or judged. I did not look at what filled the hea
 | It returns empty | 15 | Not reached | | |
 
 Stand-ins take three heartbeats, which are 5 s apart among 1,000 nodes. Choosing them all in one review also held the directory's loop for 448 ms of real time on a busy core, since each group's choice goes through every seat.
+
+### What fills the heap
+
+I took two histograms of a fleet of 192. After the zone's return 1.24 GB were live, for two reasons.
+
+- **Every node has its own copy of the map,** and a seat takes about 6 KB there, nearly all for the digests of its 30 options. That is 6 MB on a real node among 1,000, and 6 GB in a simulation of them all.
+- **Dead processes stay reachable.** There were 288 logs and 292 maps for 192 nodes. The story's lazy lines, the network's last speakers and long timers can each hold one, and I did not free them.
+
+Scaled to 1,000 nodes that is about 18 GB, and the parallel collector gives its old generation only two thirds of the heap. So `-Xmx28g -Xmn3g` should do. That is an estimate, and not a run.

@@ -69,8 +69,7 @@ The neighbours' noise outweighs any effect of the count, so this shows only that
 
 ## What is left
 
-- **The sales on separate machines.** `bench/fleet --sale` has the four. Eight nodes have 1 GiB of log each on a large disk, and the sale `zone` stores about 6 GB on each machine, so give `--data` 20 GB.
-  `bench/aged` fills only a cluster of `up`, so those machines start without old orders.
+- **The sales on separate machines.** `bench/fleet --sale` has the four, and [the largest was sized beforehand](sizing-the-largest-sale.md).
 - **[More heirs](more-heirs.md)** and **[splits side by side](splits-side-by-side.md)** have entries of their own.
 - **Node numbers still end at 10,000.** A machine that returns under its URL keeps its numbers, also on an empty disk, and the guide now says to do that. Nodes that have left no longer lengthen the heartbeat.
   I decided against giving a drained node's number to a new URL. If the old machine came back, it would fetch the latest map and pass for the new one, which counts as a lost disk for each of its nodes at once.
@@ -91,3 +90,17 @@ The neighbours' noise outweighs any effect of the count, so this shows only that
 The first run's processes wanted more than the three cores, and its accepts took seconds from the start, before the zone was frozen. I did not show that this was the only cause.
 In both runs of `zone` the groups got stand-ins, no node was lost, and no snapshot was fetched.
 I saw the backup begin, and did not check that any order reached the archive.
+
+## Following the guide
+
+I set six machines up in three zones by the deployment guide, each as a network namespace, with TLS and without systemd or a user of their own. Three had two nodes. They shared three cores with a load of 50 orders a second for 270 s.
+All 13,500 orders were accepted and settled, and `verify` passed. This is one run.
+
+| Step | What happened |
+|---|---|
+| 24 shards were split to 48, and a machine was killed 4 s in | The splits stopped at 44 and said why. They ended once that machine was back |
+| A zone was cut off for 74 s | Within 12 s all 49 groups had a stand-in, and no snapshot was fetched then or on the return |
+| A machine of another zone was restarted meanwhile | Its shards were closed for about 13 s, until it was ready. 441 orders of the run needed more than one retry |
+| One node of a machine was killed | It was ready again within 10 s |
+| A machine was drained by its name | That took 9 s |
+| Three more were named in one drain, which would have left too few | The last was refused, but the others went on draining. The manual now says so |
