@@ -29,7 +29,8 @@ A refusal goes through [the fence](refusals-that-stand.md), since a cancellation
 
 A claim whose `until` has passed is accepted and counts nothing. Refusing it would give a 400 to the repeat of an accepted order.
 
-A restore loses the claims of the orders that it loses. They could ride in the first call's memo, but that would send every claim to the provider, and the loss only lets a customer buy once more.
+A restore at first lost the claims of the orders that it lost, since we did not want to send every claim to the payment provider in the first call's memo. But of the lost orders only a booked one stands, so the claims now ride in the booking's memo, which is written from the basket and stored nowhere on the nodes.
+A name is free text and no erasure reaches a memo, so both the memo and the count's row go by its digest. An order that only the archive brings back has its claims in its basket.
 
 ## Short lines
 

@@ -47,6 +47,10 @@ public final class BasketJson {
         this.raw = json::raw;
     }
 
+    public ByteString claimsMemo() {
+        return ClaimMemos.of(basket.claims());
+    }
+
     /** Chooses the basket that the other methods write. See {@link PackedBasket#read}. */
     public void read(ByteString encoded) {
         basket.read(encoded);

@@ -16,6 +16,7 @@ import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.storefront.Claims;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
@@ -176,6 +177,7 @@ public final class LostOrders {
                 Backlogs.Tally.PENDING,
                 OrderLayout.stateIn(archived, subject).tally());
         if (OrderLayout.stateIn(archived, subject).status == Status.CONFIRMED) {
+            Claims.take(tx, order, PackedBasket.of(archived.getBasket()).claims());
             UndecidedOrders.takeForChanges(tx, order);
         }
     }

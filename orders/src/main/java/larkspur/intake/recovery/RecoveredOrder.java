@@ -30,6 +30,7 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
 import larkspur.intake.saga.OrderSaga;
 import larkspur.intake.saga.StockChecks;
+import larkspur.intake.storefront.Claims;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
@@ -135,6 +136,9 @@ final class RecoveredOrder {
         }
         if (order.status() == Status.CONFIRMED) {
             recoverDispatch();
+        }
+        if (order.state().isFinal()) {
+            ledger.made(Effect.BOOKING).ifPresent(booking -> Claims.recover(order, booking.getMemo()));
         }
         announce();
         RecoveredWaits.resume(order);

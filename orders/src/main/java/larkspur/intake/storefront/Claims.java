@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import larkspur.events.ClaimMemos;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Claim;
@@ -39,7 +40,7 @@ public final class Claims {
     /** The answer to an order that would pass a limit. */
     static Optional<Reply.Builder> refusal(Transaction tx, String customer, List<Claim> claims) {
         for (int index = 0; index < claims.size(); index++) {
-            Claim claim = claims.get(index);
+            Claim claim = ClaimMemos.digested(claims.get(index));
             long left = claim.getLimit()
                     - Tables.CLAIMS.getOrEmpty(tx, keyOf(customer, claim)).getUsesList().stream()
                             .filter(use -> tx.wallMillis() < use.getUntil())
@@ -55,7 +56,11 @@ public final class Claims {
     }
 
     /** It may be repeated for an order. */
-    static void take(Transaction tx, OrderRef order, List<Claim> claims) {
+    public static void take(Transaction tx, OrderRef order, List<Claim> claims) {
+        takeDigested(tx, order, ClaimMemos.digested(claims));
+    }
+
+    private static void takeDigested(Transaction tx, OrderRef order, List<Claim> claims) {
         for (Claim claim : claims) {
             if (tx.wallMillis() < claim.getUntil()) {
                 ByteString key = keyOf(order.customer(), claim);
@@ -72,13 +77,21 @@ public final class Claims {
 
     /** An order gives its units back when it is rejected or cancelled, and takes them again if a recovery reopens it. */
     public static void follow(StoredOrder order) {
+        follow(order, ClaimMemos.digested(PackedBasket.of(order.subject().body()).claims()));
+    }
+
+    /** The same by the memo of its booking, for an order that a restore may have lost with its basket. */
+    public static void recover(StoredOrder order, ByteString memo) {
+        follow(order, ClaimMemos.in(memo));
+    }
+
+    private static void follow(StoredOrder order, List<Claim> claims) {
         OrderRef ref = order.ref();
-        List<Claim> claims = PackedBasket.of(order.subject().body()).claims();
         if (order.state().isCalledOff()) {
             claims.forEach(
                     claim -> drop(order.tx(), keyOf(ref.customer(), claim), use -> use.getOrderStamp() == ref.stamp()));
         } else {
-            take(order.tx(), ref, claims);
+            takeDigested(order.tx(), ref, claims);
         }
     }
 

@@ -74,6 +74,25 @@ class ClaimsTest {
         });
     }
 
+    /** The restore loses both orders. Only the booked one stands, and its units count again by its booking's memo. */
+    @Test
+    void aLostOrderThatARecoveryConfirmsKeepsItsUnits() {
+        Shop.run(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.decide(claiming(shop, 0, 2));
+            shop.idle(1);
+            shop.fail("refuse book");
+            shop.decide(claiming(shop, 0, 1));
+            shop.idle(1);
+
+            shop.restore(copy);
+            shop.awaitRest();
+
+            assertThat(shop.decide(claiming(shop, 0, 2)).getProblem()).isEqualTo("limit_reached");
+            assertThat(shop.decide(claiming(shop, 0, 1)).getHttpStatus()).isEqualTo(202);
+        });
+    }
+
     private static Exchange.Builder claiming(Shop shop, int customer, int units) {
         Exchange.Builder order =
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().get(customer));
