@@ -19,16 +19,22 @@ public final class ClaimMemos {
 
     /** The claims as they are counted and noted, by digests of their names. Those are free text, and no erasure reaches a memo. */
     public static List<Claim> digested(List<Claim> claims) {
-        return claims.isEmpty() ? claims : claims.stream().map(ClaimMemos::digested).toList();
+        return claims.isEmpty()
+                ? claims
+                : claims.stream().map(ClaimMemos::digested).toList();
     }
 
     public static Claim digested(Claim claim) {
         byte[] digest = Seal.sha256(claim.getNameBytes().toByteArray());
-        return claim.toBuilder().setName(HexFormat.of().formatHex(digest, 0, DIGEST_BYTES)).build();
+        return claim.toBuilder()
+                .setName(HexFormat.of().formatHex(digest, 0, DIGEST_BYTES))
+                .build();
     }
 
     public static ByteString of(List<Claim> claims) {
-        return claims.isEmpty() ? ByteString.EMPTY : Claims.newBuilder().addAllClaims(digested(claims)).build().toByteString();
+        return claims.isEmpty()
+                ? ByteString.EMPTY
+                : Claims.newBuilder().addAllClaims(digested(claims)).build().toByteString();
     }
 
     /** They are {@linkplain #digested(List) digested}. */

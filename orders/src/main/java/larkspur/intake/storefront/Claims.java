@@ -77,7 +77,9 @@ public final class Claims {
 
     /** An order gives its units back when it is rejected or cancelled, and takes them again if a recovery reopens it. */
     public static void follow(StoredOrder order) {
-        follow(order, ClaimMemos.digested(PackedBasket.of(order.subject().body()).claims()));
+        follow(
+                order,
+                ClaimMemos.digested(PackedBasket.of(order.subject().body()).claims()));
     }
 
     /** The same by the memo of its booking, for an order that a restore may have lost with its basket. */
