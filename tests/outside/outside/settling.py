@@ -39,7 +39,7 @@ async def _cancel_the_cardless(client: Client) -> None:
 
 
 async def settle(
-    client: Client, providers: Providers, recorder: Recorder, limit_s: float, balances: bool = True
+    client: Client, providers: Providers, recorder: Recorder, limit_s: float, balances: bool = True, cards: bool = False
 ) -> None:
     """The cluster's own counts only say when to stop waiting. Whether all is settled is for the judge."""
     deadline, quiet_s = time.monotonic() + limit_s, 0
@@ -56,7 +56,8 @@ async def settle(
             continue
         if backlog["stuck"] or backlog["dead_letters"]:  # a cancelled order can have a letter too
             await survey_letters(client)
-            await _cancel_the_cardless(client)
+            if cards:  # only the scenarios whose shoppers give further cards judge whether one was lost
+                await _cancel_the_cardless(client)
             await client.replay_all()
         elif quiet_s and (await providers.balanced() if balances else quiet_s > STATUS_LAG_S):
             break

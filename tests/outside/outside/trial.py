@@ -103,7 +103,9 @@ class Trial:
             self.shoppers.closed.set()
         late_s = self.shoppers.most_late_s
         self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
-        await settle(self.client, self.providers, self.recorder, SETTLING_S, self._scenario.balances)
+        await settle(
+            self.client, self.providers, self.recorder, SETTLING_S, self._scenario.balances, self._scenario.market
+        )
         await self.shoppers.await_refunds(SETTLING_S)
         trouble = await self.cluster.await_ready(patience_s=20)
         self.recorder.add(Probe("D1", not trouble, f"at the end: {trouble}"))
