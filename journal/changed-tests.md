@@ -1018,7 +1018,7 @@ The checkers also excuse three things that only the guides had stated, and that 
 
 ## An idle shard's calls to its backup
 
-`BackupTrafficTest` is now two tests with the same limits. The one about rest is expected to fail, since [its cure was taken back](incremental-bases.md#calls-to-the-store). Nobody else has read this change.
+`BackupTrafficTest` is now two tests with the same limits. The one about rest is expected to fail, since [its cure was taken back](incremental-bases.md#calls-to-the-store).
 
 ## A recovery rejects only on proof
 
@@ -1032,7 +1032,7 @@ These follow [that fix](bugs/bug-restore-invents-a-decline.md).
 | The simulation's `Closing` | **Wider in one way, narrower in another.** If a restore may have lost the shopper's card, its operator also dismisses a failed charge, and cancels an order that is stuck at payment. In every such case the dead letter must now say that it has no token | Seed 448009752586 met the stated limit with a confirmed order. No replay without a card can pay for it |
 ## The manual's commands
 
-`ManualTest` took `recover --no-replay` for an option that does not exist, because it did not look at negated options. It now accepts those, and a new case shows that it still refuses the negation of any other option. Nobody else has read this change.
+`ManualTest` took `recover --no-replay` for an option that does not exist, because it did not look at negated options. It now accepts those, and a new case shows that it still refuses the negation of any other option.
 
 `tests/manual/test` now also runs six guides. The README's `load` and `verify` have moved to the guide to a sale, where they are still run.
 
@@ -1042,3 +1042,28 @@ These follow [that fix](bugs/bug-restore-invents-a-decline.md).
 |---|---|---|
 | 10004523 | The simulation's operator also declares a destroyed node `gone` if destroyed nodes on two machines are most of their zone. No judge changed | Two of a zone's three nodes were destroyed. The cluster [waits an hour](../docs/cluster.md#when-a-node-a-machine-or-a-zone-is-silent) for such a zone, as the manual says, and the run allows three minutes |
 | 64010023576 | The simulation's operator takes a restore that lost the shopper's card as the cause of a dead letter that says so | Such an order used to be rejected. It is now parked, and its replay finds no card |
+
+## The closing reading of 0.6.0
+
+A model tester who wrote none of them read the changes from ee38f6d1 to 11cc2ee0 beside the manual, and those that the reading before had passed over. It did not read the older rows again.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The outside check's settling cancels an order whose dead letter says that it has no card | **Tightened** | D27 asks whether a restore lost that card, but `waits` and `smoke` don't judge D27. There, such a letter had failed the run, and was now cleared away. Only the market's scenarios cancel it now |
+| The simulation's operator takes a lost card as the cause of a dead letter, and `Closing` then dismisses or cancels | Accepted, with a caveat | The guarantees state the limit. The card must have been sent between a copy and its restore, and the letter must say that it has none. A letter that a later recovery filed anew has lost its text, so for such an order any processing error passes once |
+| The simulation's operator declares the destroyed nodes of a zone `gone` | Accepted, with a caveat | Its condition is that of `RollCall`, and counts only destroyed nodes, so a zone that is wrongly taken for down still fails the run. No seed waits out the hour. `StandInTest.aZoneThatStaysAwayIsRebuiltInTheEnd` does |
+| `Closing.needsItsShopper`, `verify`'s P6 and P35, and the outside check's P13, D23 and D24 | Accepted | These are the tightenings of the reading before, and each is as its row says |
+| `verify`, P34, and the outside check, D24: a recovery rejects only on proof | Accepted | Stricter. A recovery still excuses the early end of a wait for another card, which the guarantees state. D24 leaves an order with further cards to D27, and only the market, which judges both, has such orders |
+| `CheckoutTest`, `ShoppersIT`, `StripeAdapterIT`: a restore parks an open challenge | Accepted | They follow the changed promise, and still demand the void. The first two also demand that a replay authorizes again |
+| `Plan` | Accepted | Three copies of a constructor's call became one. No draw changed |
+| `Leaders.keys`, `withOpenCounts` | Accepted | Keys are matched by the whole id, where they were matched by its stamp. A key whose order is not on the nodes must lie below the archive's newest stamp and name a listed order. The counts are a new demand |
+| The outside check's `holds.py` | Accepted | The margin moved to `evidence.py` with the same bounds |
+| The outside check, P3 and P19: a second hold on another card, or for an amended total | Accepted | The card must have been offered before the hold, and the earlier hold must have ended. With no further card and no amendment the rules are the old ones |
+| The outside check: D33 is split from D5, and D19 and D20 leave refusals about lines to D28 | Accepted | Every scenario that judged D5 judges D33, and every one that names lines judges D28 |
+| The outside check, D23: a run must show a renewal only if a hold came near its end before the ledger's last entry | Accepted | It is a demand on the run's coverage. Before, it also failed a run that had ended before any renewal was due |
+| The market runs without the last guard | Accepted | Stricter for the nodes, since no adapter hides a second call. The market's features now meet the guard only in `waits` and in the simulation |
+| `machines` has no operator who acts at random | Accepted, with a caveat | Stricter for second holds, since a bulk replay excuses one for every order. But no replay or operator's cancellation races the loss of a machine. `market-backups` keeps that operator, and so also gives back what `waits` had lost |
+| `BackupTrafficTest` is two tests | Accepted | The limits, the cluster and the times are the same. Only the assertion about rest is excused, and its bug has a row in the open bugs |
+| `ManualTest` takes a negated option | Accepted | It asks the command's own table of negations, and the new case refuses one that does not exist |
+| `verify --accepted-from` reads pages of 20 | Accepted | It follows the same cursors to the same horizon |
+| The soak | **Still looser than it need be** | It is as the reading before left it: it looks at a purge's age once a day, and has not run with files of 8 KB since its mend. So it does not show that every purge is on time |
