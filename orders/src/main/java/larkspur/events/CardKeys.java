@@ -2,9 +2,9 @@ package larkspur.events;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import larkspur.spi.CallKey;
 import larkspur.spi.v1.Verdict;
 
@@ -35,24 +35,25 @@ public final class CardKeys {
         return Integer.toUnsignedString(token.hashCode());
     }
 
-    /** The name of the last card that has replaced another, or "" if none has. */
-    public static String latestIn(List<Verdict> calls) {
-        return lastNaming(calls).map(key -> groupIn(NAME, key, "")).orElse("");
+    public static boolean names(CallKey authorization, String token) {
+        return groupIn(NAME, authorization.series(), "").equals(nameOf(token));
+    }
+
+    /** The names of the cards that have each replaced another, oldest first. */
+    public static List<String> namesIn(List<Verdict> calls) {
+        return keysWithNames(calls).sorted(BY_AGE.reversed()).map(key -> groupIn(NAME, key, "")).distinct().toList().reversed();
     }
 
     /** Whether another card was sent after this authorization, even if it got no verdict. */
     public static boolean wasFollowed(Verdict authorization, List<Verdict> calls) {
-        return lastNaming(calls)
-                .filter(key -> BY_AGE.compare(key, authorization.getKey()) > 0)
-                .isPresent();
+        return keysWithNames(calls).anyMatch(key -> BY_AGE.compare(key, authorization.getKey()) > 0);
     }
 
-    private static Optional<String> lastNaming(List<Verdict> calls) {
+    private static Stream<String> keysWithNames(List<Verdict> calls) {
         return calls.stream()
                 .filter(call -> call.getOperation().equals(Operation.AUTHORIZE.word()))
                 .map(Verdict::getKey)
-                .filter(NAME.asPredicate())
-                .max(BY_AGE);
+                .filter(NAME.asPredicate());
     }
 
     private static String groupIn(Pattern part, String key, String otherwise) {

@@ -1,7 +1,6 @@
 package larkspur.step;
 
 import larkspur.events.CallRequest;
-import larkspur.events.CardKeys;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
@@ -98,7 +97,7 @@ record Challenging(StepWork work, OpenStep step) {
             return;
         }
 
-        Call call = withCard(next.withKey(CardKeys.naming(next.key(), token)), token)
+        Call call = Replaying.namingItsCard(withCard(next, token))
                 .inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);

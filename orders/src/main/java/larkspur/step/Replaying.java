@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import larkspur.events.CallRequest;
+import larkspur.events.CardKeys;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.Replayed;
@@ -143,7 +144,7 @@ record Replaying(OpenStep step) {
                 && !capture.inDoubt()) {
             // The hold may still stand, and its capture would charge the card that the operator has replaced.
             authorizeWith(replayed.authorization().get());
-            renew(held, replayed.authorization().get());
+            renew(held, namingItsCard(renewal(replayed.authorization().get())));
         } else {
             replayed.authorization().ifPresent(this::authorizeWith);
             step.retryRefused();
@@ -194,18 +195,32 @@ record Replaying(OpenStep step) {
         // Releases before 0.3.0 didn't store that.
         step.hold = step.hold.ofConfirmedOrder();
         Phase phase = switch (step.existing().phase()) {
-            case Parked was -> new Parked(was.made(), step.asking(was.next(), authorization.renewing()));
+            case Parked was -> new Parked(was.made(), namingItsCard(step.asking(was.next(), authorization.renewing())));
             case Reversing was ->
                 new Reversing(
-                        was.made(), step.asking(was.next(), authorization.renewing()), was.refused(), was.resumes());
+                        was.made(), namingItsCard(step.asking(was.next(), authorization.renewing())), was.refused(), was.resumes());
             case Phase other -> other;
         };
         step.amend(phase, authorization);
     }
 
     void renew(CallKey held, CallRequest authorization) {
+        renew(held, renewal(authorization));
+    }
+
+    private void renew(CallKey held, Call renewal) {
         step.callUndo(held, true);
-        awaitReversal(held, step.newCall(step.rules.effect().operation, authorization.renewing()));
+        awaitReversal(held, renewal);
+    }
+
+    private Call renewal(CallRequest authorization) {
+        return step.newCall(step.rules.effect().operation, authorization.renewing());
+    }
+
+    /** See {@link CardKeys}. A key in doubt must stay as it is. */
+    static Call namingItsCard(Call authorization) {
+        String token = CallRequest.in(authorization).paymentToken();
+        return authorization.inDoubt() || token.isEmpty() ? authorization : authorization.withKey(CardKeys.naming(authorization.key(), token));
     }
 
     void awaitReversal(@Nullable CallKey reversed, Call next) {

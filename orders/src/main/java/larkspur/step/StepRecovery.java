@@ -111,7 +111,7 @@ final class StepRecovery implements Recoverable {
             OrderWork work = OrderWork.on(tx, event);
             work.publish(recovered);
             OpenStep step = new OpenStep(rules, layout, work);
-            String newToken = newToken(step, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
+            String newToken = newToken(step, outcome, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
             String token = takeToken(step, outcome, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
             replace(step, outcome, newToken.isEmpty() ? token : newToken, !newToken.isEmpty());
         }
@@ -150,7 +150,7 @@ final class StepRecovery implements Recoverable {
                 step.hold = step.hold.ofConfirmedOrder();
                 step.enterDone(made, kept);
                 if (givenUp && parked) {
-                    step.reverse(made, step.newCall(forward, request.renewing()));
+                    step.reverse(made, Replaying.namingItsCard(step.newCall(forward, request.renewing())));
                 } else if (givenUp) {
                     new Replaying(step).renew(made, request);
                 } else if (parked) {
@@ -226,18 +226,15 @@ final class StepRecovery implements Recoverable {
     }
 
     /** That of a replay which the step has not carried out, or "". */
-    private String newToken(OpenStep step, Stream<String> dropped) {
+    private String newToken(OpenStep step, RecoveryOutcome outcome, Stream<String> dropped) {
         Stream<String> parked = step.tx.parked(step.subject.key()).stream()
                 .map(event -> Events.newPaymentTokenIn(new Message(step.subject, event)));
-        return firstOf(Stream.concat(dropped, parked));
+        return firstOf(Stream.concat(dropped, parked).filter(token -> isLatest(token, true, outcome)));
     }
 
     /** Never that of a card which has been replaced. It also removes the order's parked events. */
     private String takeToken(OpenStep step, RecoveryOutcome outcome, Stream<String> dropped) {
-        StepPlan plan = outcome.getPlans(rules.step().getNumber());
-        String latest = outcome.getLatestCard();
-        // A step that knows the last hold may also have a later card, which no key names yet.
-        boolean isUpToDate = latest.isEmpty() || (!plan.getKey().isEmpty() && isOwn(step, keyOf(step, plan)));
+        Call next = step.state == null ? null : step.state.phase().next();
         Stream<String> inState = Stream.ofNullable(step.state)
                 .flatMap(state -> Stream.concat(
                         Stream.ofNullable(state.request()),
@@ -247,7 +244,14 @@ final class StepRecovery implements Recoverable {
                 .map(event -> Events.paymentTokenIn(new Message(step.subject, event)));
         return firstOf(Stream.of(inState, dropped, parked)
                 .flatMap(tokens -> tokens)
-                .filter(token -> isUpToDate || CardKeys.nameOf(token).equals(latest)));
+                .filter(token -> isLatest(token, next != null && CardKeys.names(next.key(), token), outcome)));
+    }
+
+    /** @param isNew the card is known to replace another. If no provider has seen it, it is then later than all that one has */
+    private static boolean isLatest(String token, boolean isNew, RecoveryOutcome outcome) {
+        List<String> sent = outcome.getNewCardsList();
+        String name = CardKeys.nameOf(token);
+        return sent.isEmpty() || sent.getLast().equals(name) || (isNew && !sent.contains(name));
     }
 
     private String firstOf(Stream<String> tokens) {

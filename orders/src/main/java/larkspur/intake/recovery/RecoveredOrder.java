@@ -402,7 +402,7 @@ final class RecoveredOrder {
                 .setHoldExpiresAt(holdExpiresAt())
                 .setFree(state.free)
                 .setAmended(Amendments.forSteps(order))
-                .setLatestCard(CardKeys.latestIn(ledger.calls()))
+                .addAllNewCards(CardKeys.namesIn(ledger.calls()))
                 .build()));
         // Recovery has dropped any dispatch, so one that is owed begins anew. The plans leave the steps nothing to do
         // on a new ending, but a service that has been added may act on it.
