@@ -41,7 +41,12 @@ public final class CardKeys {
 
     /** The names of the cards that have each replaced another, oldest first. */
     public static List<String> namesIn(List<Verdict> calls) {
-        return keysWithNames(calls).sorted(BY_AGE.reversed()).map(key -> groupIn(NAME, key, "")).distinct().toList().reversed();
+        return keysWithNames(calls)
+                .sorted(BY_AGE.reversed())
+                .map(key -> groupIn(NAME, key, ""))
+                .distinct()
+                .toList()
+                .reversed();
     }
 
     /** Whether another card was sent after this authorization, even if it got no verdict. */

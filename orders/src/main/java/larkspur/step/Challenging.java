@@ -97,8 +97,7 @@ record Challenging(StepWork work, OpenStep step) {
             return;
         }
 
-        Call call = Replaying.namingItsCard(withCard(next, token))
-                .inReplay(step.replay);
+        Call call = Replaying.namingItsCard(withCard(next, token)).inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);
             if (reversing.refused() != null) {

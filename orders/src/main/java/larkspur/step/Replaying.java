@@ -198,7 +198,10 @@ record Replaying(OpenStep step) {
             case Parked was -> new Parked(was.made(), namingItsCard(step.asking(was.next(), authorization.renewing())));
             case Reversing was ->
                 new Reversing(
-                        was.made(), namingItsCard(step.asking(was.next(), authorization.renewing())), was.refused(), was.resumes());
+                        was.made(),
+                        namingItsCard(step.asking(was.next(), authorization.renewing())),
+                        was.refused(),
+                        was.resumes());
             case Phase other -> other;
         };
         step.amend(phase, authorization);
@@ -220,7 +223,9 @@ record Replaying(OpenStep step) {
     /** See {@link CardKeys}. A key in doubt must stay as it is. */
     static Call namingItsCard(Call authorization) {
         String token = CallRequest.in(authorization).paymentToken();
-        return authorization.inDoubt() || token.isEmpty() ? authorization : authorization.withKey(CardKeys.naming(authorization.key(), token));
+        return authorization.inDoubt() || token.isEmpty()
+                ? authorization
+                : authorization.withKey(CardKeys.naming(authorization.key(), token));
     }
 
     void awaitReversal(@Nullable CallKey reversed, Call next) {

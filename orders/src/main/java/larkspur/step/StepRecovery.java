@@ -111,7 +111,8 @@ final class StepRecovery implements Recoverable {
             OrderWork work = OrderWork.on(tx, event);
             work.publish(recovered);
             OpenStep step = new OpenStep(rules, layout, work);
-            String newToken = newToken(step, outcome, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
+            String newToken =
+                    newToken(step, outcome, Stream.of(outcome.getNewPaymentToken(), row.getNewPaymentToken()));
             String token = takeToken(step, outcome, Stream.of(row.getPaymentToken(), outcome.getPaymentToken()));
             replace(step, outcome, newToken.isEmpty() ? token : newToken, !newToken.isEmpty());
         }
