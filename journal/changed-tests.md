@@ -1067,3 +1067,10 @@ A model tester who wrote none of them read the changes from ee38f6d1 to 11cc2ee0
 | `ManualTest` takes a negated option | Accepted | It asks the command's own table of negations, and the new case refuses one that does not exist |
 | `verify --accepted-from` reads pages of 20 | Accepted | It follows the same cursors to the same horizon |
 | The soak | **Still looser than it need be** | It is as the reading before left it: it looks at a purge's age once a day, and has not run with files of 8 KB since its mend. So it does not show that every purge is on time |
+
+## Orders that are still waiting
+
+| Test | Change | Why |
+|---|---|---|
+| `verify`, P1 and P14 | **Looser.** An order may be unfinished at the audit if it shows an open wait whose `until` has not come. One that is past it still fails both. The simulation's `Closing` still demands that no order waits | A model tester's order stood at a review, and `verify` said that it waited for nothing. `StillWaitingTest` has both cases |
+| The outside check's `settle`, in 6b2cbb43 | **Stricter.** It cancels an order without a card only in the scenarios whose shoppers give further cards. Elsewhere such an order stays stuck, and fails the run | Read by someone who did not write it, and accepted |

@@ -98,9 +98,9 @@ final class Problem extends RuntimeException {
                 new Problem(
                                 409,
                                 "too_many_units",
-                                "Line %d has %d units left to %s."
+                                "Line %d has %d %s left to %s."
                                         .formatted(
-                                                entry, reply.getUnitsLeft(), request.hasRefund() ? "refund" : "ship"))
+                                                entry, reply.getUnitsLeft(), reply.getUnitsLeft() == 1 ? "unit" : "units", request.hasRefund() ? "refund" : "ship"))
                         .in("lines");
             case NOT_AMENDABLE ->
                 new Problem(

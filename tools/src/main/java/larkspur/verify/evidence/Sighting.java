@@ -1,6 +1,7 @@
 package larkspur.verify.evidence;
 
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -62,6 +63,12 @@ public record Sighting(SeenOrder order, Exchange via) {
         return order.getPaymentWait().getState().equals("open")
                 || order.getWaitsList().stream()
                         .anyMatch(wait -> wait.getState().equals("open"));
+    }
+
+    /** Whether it stands at an open wait whose time is not up, and so has good cause to be unfinished. */
+    public boolean isStillWaiting() {
+        return Stream.concat(Stream.of(order.getPaymentWait()), order.getWaitsList().stream())
+                .anyMatch(wait -> wait.getState().equals("open") && sentMicros() < wait.getUntilMicros());
     }
 
     public boolean blamesExpiredHold() {
