@@ -100,7 +100,10 @@ final class Problem extends RuntimeException {
                                 "too_many_units",
                                 "Line %d has %d %s left to %s."
                                         .formatted(
-                                                entry, reply.getUnitsLeft(), reply.getUnitsLeft() == 1 ? "unit" : "units", request.hasRefund() ? "refund" : "ship"))
+                                                entry,
+                                                reply.getUnitsLeft(),
+                                                reply.getUnitsLeft() == 1 ? "unit" : "units",
+                                                request.hasRefund() ? "refund" : "ship"))
                         .in("lines");
             case NOT_AMENDABLE ->
                 new Problem(

@@ -21,7 +21,11 @@ class StillWaitingTest {
     }
 
     private static List<Promise> broken(String state, long untilMicros) {
-        SeenWait.Builder wait = SeenWait.newBuilder().setName("review").setState(state).setUntilMicros(untilMicros);
-        return Story.accepted().end(Story.pending().setVersion(2).addWaits(wait)).findings().broken();
+        SeenWait.Builder wait =
+                SeenWait.newBuilder().setName("review").setState(state).setUntilMicros(untilMicros);
+        return Story.accepted()
+                .end(Story.pending().setVersion(2).addWaits(wait))
+                .findings()
+                .broken();
     }
 }

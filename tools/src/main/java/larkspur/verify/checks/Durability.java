@@ -30,12 +30,15 @@ final class Durability {
                     P1,
                     order,
                     "its contents, total or accepted_at changed between " + Words.of(first.via()) + " and the audit");
-        } else if (!end.isFinal() && !end.is("stuck") && !end.isStillWaiting() && end.order().getReason().isEmpty()) {
+        } else if (!end.isFinal()
+                && !end.is("stuck")
+                && !end.isStillWaiting()
+                && end.order().getReason().isEmpty()) {
             findings.flag(
                     P1,
                     order,
                     (end.hasOpenWait() ? "its wait is open past its timeout" : "it is still open and waits for nothing")
- + ", as if an event was lost: " + Words.of(end.order()));
+                            + ", as if an event was lost: " + Words.of(end.order()));
         }
     }
 
