@@ -58,6 +58,14 @@ class NodeFaults:
                 self._cluster.send_signal(node, signal.SIGCONT)
                 await asyncio.sleep(0.04)
 
+    async def starve_all(self) -> None:
+        async with self.fault("all nodes starved of CPU", victims=()):
+            for _ in range(100):
+                await self._cluster.freeze(self._cluster.members)
+                await asyncio.sleep(0.15)
+                self._cluster.thaw(self._cluster.members)
+                await asyncio.sleep(0.1)
+
     async def freeze(self, moving: int | None = None, seconds: float = DOWN_S) -> None:
         async with self._fault_on(f"SIGSTOP for {seconds} s", moving) as node:
             self._cluster.send_signal(node, signal.SIGSTOP)

@@ -229,7 +229,7 @@ class Letter(NamedTuple):
     error: str | None = None
 
     def lacks_a_card(self) -> bool:
-        return "no payment token" in (self.error or "")
+        return any(words in (self.error or "") for words in ("no payment token", "authorize must say has been lost"))
 
 
 class Event(NamedTuple):

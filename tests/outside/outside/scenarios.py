@@ -46,6 +46,14 @@ async def _smoke(trial: Trial) -> None:
     await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all)
 
 
+async def _rush(trial: Trial) -> None:
+    """A crowd orders as fast as this client can record, while all nodes are killed, and all are starved."""
+    nodes = trial.nodes
+    faults = asyncio.create_task(_shuffled(trial, nodes.kill_all, nodes.starve_all))
+    await trial.shoppers.rush(until=faults)
+    await faults
+
+
 async def _partitions(trial: Trial) -> None:
     nodes = trial.nodes
     await trial.providers.put("settings", {"key_lifetime_s": 1})
@@ -273,6 +281,7 @@ LANES = (
         ),
     ),
     (
+        Scenario("rush", _rush, shards=6, rate=50, linger_s=5, promises=(*UNTIMED_PROMISES, "D1", "D29", "D33")),
         _market(
             "machines",
             play_machines,

@@ -14,6 +14,8 @@ from .record import FINAL, Call, Intent, Recorder, View, total
 SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
 RAMP_S = 10  # the nodes start cold
 WAIT_S = 3
+CROWD = 800
+FIRST_OF_THE_CROWD = 10**8  # above the numbers of the other intents
 JINXED_TOKEN = "tok_jinxed"
 NAMES = ("Ada Lovelace", "Zoë O'Neill", "山田 太郎", 'Bob "Bobby" \\ Tables', "Ærø 🫖")
 UNDECIDED = (None, "unavailable", "overloaded")
@@ -51,6 +53,20 @@ class Shoppers:
                 if self.closed.is_set():
                     return
                 tasks.create_task(self._visit(number, tasks))
+
+    async def rush(self, until: asyncio.Task[None]) -> None:
+        """A crowd orders as fast as it is answered. Each order gets one try, so a try that did nothing leaves none."""
+        numbers = itertools.count(FIRST_OF_THE_CROWD)
+
+        async def keep_ordering() -> None:
+            while not until.done():
+                number = next(numbers)
+                self.customers.add(customer := f"crowd|{number % 2000}")
+                intent = self._intent(random.Random(f"{self._seed}/{number}"), number, customer, f"key-{number}")
+                if not (await self._client.place(intent)).status:
+                    await asyncio.sleep(1)
+
+        await asyncio.gather(*(keep_ordering() for _ in range(CROWD)))
 
     def _visit(self, number: int, tasks: asyncio.TaskGroup) -> Coroutine[None, None, None]:
         if self.with_waits and number % 2 == 0:
