@@ -50,7 +50,9 @@ public final class Age {
     private static final int KEYS = tableOf('k');
     private static final int ORDERS = tableOf('o');
     private static final Key TOTALS = new Key(new byte[] {(byte) tableOf('t')});
-    private static final long MINUTE = 60_000;
+    /** A shorter one lets the days fall due for the archive sooner. */
+    private static final long MINUTE = Long.getLong("age.minuteMillis", 60_000);
+
     private static final int MINUTES = 7 * 24 * 60;
     private static final int DAYS = 7;
     private static final int SAMPLED_CUSTOMERS = 2000;

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import old_orders
 from cluster import Cluster, size_of, wait_for
+from keeping_up import keep_up
 
 Figures = dict[str, object]
 MIB = 1 << 20
@@ -282,5 +283,19 @@ def restore_early(cluster: Cluster, rate: int, seconds: int) -> Figures:
 
 ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
     each.__name__: each
-    for each in (start, sale, cold_sale, reads, export, away, rebuild, archive, erase, backup, restore, restore_early)
+    for each in (
+        start,
+        sale,
+        cold_sale,
+        reads,
+        export,
+        away,
+        rebuild,
+        archive,
+        erase,
+        keep_up,
+        backup,
+        restore,
+        restore_early,
+    )
 }

@@ -33,9 +33,10 @@ class Week(NamedTuple):
     until: int
     founded: int
     shards: int
+    minute_millis: int = 60_000
 
 
-def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: list[str]) -> None:
+def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: list[str], minute_millis: int = 60_000) -> None:
     cluster.run("up", "--warm-up=0s", *options)
     notes = cluster.folder / "aged"
     notes.mkdir()
@@ -47,7 +48,7 @@ def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: l
     shards = len({shard for _, shard in cluster.indexes("commit_index")})
     folders = save_models(cluster, notes / "models.bin")
     until = int(datetime.fromisoformat(str(made["from"])).timestamp())
-    week = Week(orders, int(made["customers"]), until, shards, shards)
+    week = Week(orders, int(made["customers"]), until, shards, shards, minute_millis)
     fill(folders, notes / "models.bin", week, notes, counted=True, unsealed=not sealed)
     cluster.run("up")
     expected = seeded + sum(count for _, count, _ in minutes(cluster))
@@ -79,7 +80,7 @@ def fill(folders: list[Path], models: Path, week: Week, notes: Path, *, counted:
     nodes = sorted(stores.parent for folder in folders for stores in folder.rglob("stores"))
     if not nodes:
         raise FileNotFoundError(f"no node's data is in {', '.join(map(str, folders))}")
-    values = week._asdict() | {"untilMillis": week.until * 1000, "notes": notes, "counted": counted, "unsealed": unsealed}
+    values = week._asdict() | {"untilMillis": week.until * 1000, "minuteMillis": week.minute_millis, "notes": notes, "counted": counted, "unsealed": unsealed}
     run_java("Age", "fill", ",".join(map(str, nodes)), str(models), properties=values)
 
 
@@ -131,9 +132,9 @@ def sample(cluster: Cluster) -> dict[str, dict[str, Expected]]:
 
 def check_minute(cluster: Cluster, patience: float | None = None) -> dict[str, float]:
     """Exports one minute, and compares its count and the sum of its totals."""
-    start, count, total = random.choice(minutes(cluster))
+    start, count, total = random.choice(every := minutes(cluster))
     began = time.monotonic()
-    span = [f"--accepted-from={iso(start)}", f"--accepted-before={iso(start + 60_000)}"]
+    span = [f"--accepted-from={iso(start)}", f"--accepted-before={iso(start + every[1][0] - every[0][0])}"]
     text = cluster.run("export", *span, timeout=patience)
     seconds = time.monotonic() - began
     orders = {order["id"]: order["total"] for order in map(json.loads, text.splitlines())}
