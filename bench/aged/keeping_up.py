@@ -1,7 +1,8 @@
 """Lets the days of a shrunken week fall due for the archive beside a load, and erases customers from that archive.
 
 It is for one node with one shard, which is killed in the middle of both. `make --orders 2120000 --minute-millis 70`
-gives days of 101 s, so that 3,000 orders fall due each second.
+gives days of 101 s, so that 3,000 orders fall due each second. `verify` fails afterwards: the erasures' notes
+lead it to old orders, for which no provider has had a call.
 """
 
 import json
@@ -30,6 +31,7 @@ def keep_up(cluster: Cluster, rate: int, seconds: int) -> Figures:
     customers = random.sample(sorted(old_orders.sample(cluster)), 1 + ERASED_AROUND_THE_KILL)
     with selling(cluster, rate, seconds) as sales:
         days = archive_days(cluster)
+    print("sale", json.dumps(sales), flush=True)
     cluster.run("settings", "archive-after=1000h")
     one, many = erase(cluster, customers[:1], kills=False), erase(cluster, customers[1:], kills=True)
     return {"days": days, "sale": sales, "one_erasure": one, "many_erasures": many}
@@ -63,7 +65,7 @@ def archived(cluster: Cluster) -> int:
 
 
 def files(cluster: Cluster) -> set[Path]:
-    return set(cluster.folder.glob("archive/*/orders/*/*/*.zst"))
+    return set(cluster.folder.glob("archive/*/orders/**/*.zst"))
 
 
 def archive_days(cluster: Cluster) -> list[Figures]:
