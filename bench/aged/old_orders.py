@@ -36,11 +36,17 @@ class Week(NamedTuple):
     minute_millis: int = 60_000
 
 
-def make(cluster: Cluster, orders: int, customers: int, sealed: bool, options: list[str], minute_millis: int = 60_000) -> None:
+def make(
+    cluster: Cluster, orders: int, customers: int, sealed: bool, options: list[str], minute_millis: int = 60_000
+) -> None:
     cluster.run("up", "--warm-up=0s", *options)
     notes = cluster.folder / "aged"
     notes.mkdir()
-    made = {"customers": customers or orders // ORDERS_A_CUSTOMER, "from": iso(time.time() * 1000 - 1000), "orders": orders}
+    made = {
+        "customers": customers or orders // ORDERS_A_CUSTOMER,
+        "from": iso(time.time() * 1000 - 1000),
+        "orders": orders,
+    }
     (notes / "made.json").write_text(json.dumps(made))
     seeded = cluster.load(500, 10)["accepted"]
     if orders == 0:
@@ -75,12 +81,20 @@ def make_models(file: Path) -> None:
         save_models(cluster, file)
 
 
-def fill(folders: list[Path], models: Path, week: Week, notes: Path, *, counted: bool = False, unsealed: bool = False) -> None:
+def fill(
+    folders: list[Path], models: Path, week: Week, notes: Path, *, counted: bool = False, unsealed: bool = False
+) -> None:
     """Takes data folders, or folders that have some below them. Only a whole cluster at rest can be `counted`."""
     nodes = sorted(stores.parent for folder in folders for stores in folder.rglob("stores"))
     if not nodes:
         raise FileNotFoundError(f"no node's data is in {', '.join(map(str, folders))}")
-    values = week._asdict() | {"untilMillis": week.until * 1000, "minuteMillis": week.minute_millis, "notes": notes, "counted": counted, "unsealed": unsealed}
+    values = week._asdict() | {
+        "untilMillis": week.until * 1000,
+        "minuteMillis": week.minute_millis,
+        "notes": notes,
+        "counted": counted,
+        "unsealed": unsealed,
+    }
     run_java("Age", "fill", ",".join(map(str, nodes)), str(models), properties=values)
 
 
@@ -99,8 +113,15 @@ def run_java(name: str, *arguments: str, properties: dict[str, object] | None = 
     native = os.pathsep.join(str(lib / "native" / end) for end in ("linux/amd64", "net/jpountz/util/linux/amd64"))
     with tempfile.TemporaryDirectory() as classes:
         source = Path(__file__).with_name(f"{name}.java")
-        subprocess.run([jdk / "bin/javac", "-proc:none", "-nowarn", "-d", classes, "-cp", f"{lib}/*", source], check=True)
-        flags = ["-Xmx4g", "-XX:+UseParallelGC", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
+        subprocess.run(
+            [jdk / "bin/javac", "-proc:none", "-nowarn", "-d", classes, "-cp", f"{lib}/*", source], check=True
+        )
+        flags = [
+            "-Xmx4g",
+            "-XX:+UseParallelGC",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+        ]
         flags += [word for word in os.environ.get("LARKSPUR_JAVA_OPTS", "").split() if word.startswith("-Dlarkspur.")]
         flags += [f"-Dage.{key}={value}" for key, value in (properties or {}).items()]
         main = [f"-Djava.library.path={native}", "-cp", f"{classes}:{lib}/*", f"larkspur.storage.{name}"]
@@ -139,7 +160,9 @@ def check_minute(cluster: Cluster, patience: float | None = None) -> dict[str, f
     seconds = time.monotonic() - began
     orders = {order["id"]: order["total"] for order in map(json.loads, text.splitlines())}
     if (len(text.splitlines()), len(orders), sum(orders.values())) != (count, count, total):
-        raise AssertionError(f"{iso(start)} has {len(orders)} orders for {sum(orders.values())}, and not {count} for {total}")
+        raise AssertionError(
+            f"{iso(start)} has {len(orders)} orders for {sum(orders.values())}, and not {count} for {total}"
+        )
     return {"orders": count, "seconds": round(seconds, 1)}
 
 
