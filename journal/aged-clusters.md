@@ -86,9 +86,37 @@ A model tester showed that a node of 0.5.0 with a week's indexes needed over 3 G
 
 **It passes.** With 108 files of 66 GiB, the node held 1,016 MiB that the system can't take back.
 
+## The runs of release 0.6.0
+
+The node had one core, and the load and the simulators two others, on a machine whose load average was 60 to 90 on 32 cores. The earlier comparison let the large store grow warm, which flattered it.
+`cold_sale` now empties the page cache before each warm-up. After the sales at 1,000 a second the cache held about 700 MiB of the shard's 12.6 GB, which is near the share that a node of 4 GiB has room for with two led shards.
+
+Each cell is CPU an order in µs, and then the p99 of accepts, reads and lists in ms. The first two stores took turns.
+
+| Orders a second | A week | A million orders | A week on 0.5.0, half an hour later |
+|---|---|---|---|
+| 1,000, just after the start | 443: 28, 26, 34 | 324: 30, 32, 32 | 490: 32, 34, 51 |
+| 1,000 | 331: 29, 31, 39 | 232: 27, 26, 27 | 468: 28, 28, 50 |
+| 1,000 | 305: 30, 33, 40 | 240: 34, 42, 46 | 370: 23, 22, 34 |
+| 1,000 | 290: 46, 49, 72 | 230: 24, 24, 25 | 414: 26, 25, 39 |
+| 2,083 | 246: 43, 154, 167 | 161: 28, 32, 35 | 275: 37, 62, 74 |
+| 2,083 | 266: 29, 33, 41 | 150: 27, 29, 30 | 368: 39, 43, 95 |
+| 2,083 | 273: 40, 72, 86 | 159: 32, 99, 112 | 297: 53, 162, 187 |
+
+The small store took 202 µs at 1,000 a second between the runs of 0.5.0, so the machine was no slower by then. At both rates the threads beside the loop take about 85 µs more for each order than in the small store.
+That cost does not shrink with the rate as the loop's does, so the miss grows from 31% to 67%.
+
+### A machine of 4 GiB
+
+No limit on a process's memory was to be had that also counts its page cache. So the shard's folder was copied into a disk image, and the node ran under QEMU's software emulation with `-m 4096` and `-XX:+AlwaysPreTouch`. The load and the simulators stayed outside.
+
+It was ready after about a minute. It took 40 s at 20 orders a second and 180 s at 50, with an accept p99 of over 3 s. Four clients listed pages of 100 meanwhile, and 11 of their 553 requests failed, for a reason that I did not record. An export of one minute took 51 s.
+The node's anonymous memory rose from 1,712 to 1,815 MiB, of which indexes were 65. The page cache reached only 960 MiB, so the kernel never had to take a page back. `verify` was not run on these orders, since it reads every earlier one too.
+This shows that the node fits, and nothing about its speed.
+
 ## Where to go on
 
 1. Run `bench/aged/run soak D` for more days, and with larger cuts on more cores.
-2. Measure `sale` at 6,250 orders a second on three pinned nodes with three full shards, in a memory limit of 4 GiB. No node has been run in such a limit yet.
+2. Measure `sale` at 6,250 orders a second on three pinned nodes with three full shards, in a memory limit of 4 GiB. Only an emulated node has been run in one.
 3. Make a page read fewer runs, as by merging each four hourly ones. That costs a further write of each order.
 4. Run `measure D backup` through a gathering, and `restore_early` at the full size. Time an export on twelve nodes.
