@@ -74,7 +74,7 @@ its ticks, which hides some of the rest, so the share is likely higher on a node
 
 | Command | What it does |
 |---|---|
-| `mvn test -pl tests/simulation -am -Dtest=FeedTest -Dsurefire.failIfNoSpecifiedTests=false -Dfeed.seeds=200` | [Simulated storms](../docs/testing.md#in-a-checkout), with a topic that drops, delays and reorders sends |
+| `mvn test -pl tests/simulation -am -Dtest=FeedTest -Dsurefire.failIfNoSpecifiedTests=false -Dfeed.seeds=200` | [Simulated storms](../docs/testing.md#in-the-source-tree), with a topic that drops, delays and reorders sends |
 | `mvn verify -pl cli -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=FeedIT` | A loaded cluster and a Kafka 4.4 broker with TLS and SASL, while both are killed. Kafka's consumer and the CloudEvents SDK read the topic, and every order's events are compared with the API's answer |
 
 With `-Dfeed.rate=100 -Dfeed.seconds=100` the second also moves shards to a fourth node and back. Such a run killed the broker and a node three

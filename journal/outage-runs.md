@@ -209,5 +209,5 @@ an outage wait behind its backlog, which took 17 s to go after the warehouse's.
 
 ### In CI
 
-`OutagesTest` plays the built-in workloads' timelines in the [simulation](../docs/testing.md#in-a-checkout), at 40 to 300 orders/s. It asserts the
+`OutagesTest` plays the built-in workloads' timelines in the [simulation](../docs/testing.md#in-the-source-tree), at 40 to 300 orders/s. It asserts the
 calls in an outage, the statuses, no collapse, the use of spare capacity, and both latency limits in simulated time.

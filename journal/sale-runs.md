@@ -225,7 +225,7 @@ after the sale 55,000 were left, and a minute later none.
 
 The 48 held all four limits. The 192 held none, and at their fullest each node settled 83% of what it did among 12 slow ones. Four of them, of
 different trios, were killed at 160,000 a second. The slowest accept then took 1.1 s, and 3.4 s as repairs began; no order
-failed twice. Nothing larger has been run, but for [1,000 simulated nodes](../docs/testing.md#in-a-checkout).
+failed twice. Nothing larger has been run, but for [1,000 simulated nodes](../docs/testing.md#in-the-source-tree).
 
 ### Failing nodes
 
