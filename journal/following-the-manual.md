@@ -50,3 +50,33 @@ certificates were made on a fifth. All four sales ran at 200 orders/s, and `veri
 
 Those machines had no systemd. The unit ran under systemd 252 in an emulated Debian 12 machine, for a cluster of one node with TLS. It came
 back after `kill -9` and after a reboot with its order, stopped cleanly, and stayed stopped after a mistake in the options.
+
+## A new reader, before release 0.6.0
+
+A model tester who had not seen the code followed the README and the guides word for word, on three cores, and read the source only afterwards.
+
+| What was run | Result |
+|---|---|
+| `./larkspur demo` in a fresh clone | It passed with 3,600 orders, in 79 s with the build |
+| The README's order, and the guides to a first checkout, a review, a return, a provider, a sale and a restore, in turn on one cluster | The answers were those on the pages, but for the rows below. `check-provider` passed its 31 rules in 11 s |
+| The release archive, and the deployment guide without systemd, on four network and mount namespaces with a core for each node. `cp` stood in for `scp` | The build took 5 min 16 s beside other work. The nodes were ready in about 20 s, 6,000 orders settled, and `verify` passed |
+| On that cluster: the backup, a webhook whose receiver checked each signature, a staff token, a claim, an amendment, a shortage and an erasure | As the pages say, but for the rows below |
+| A restore of that cluster from its backup, and a rehearsal with `--detached` | `verify` passed after the restore, and the erased addresses stayed erased |
+| A local cluster of 0.5.0, upgraded a node at a time | The raise to version 6 was refused at first, as below. With the missing step it was accepted, and `verify` passed |
+
+These were not run: systemd, adding or removing a machine, a bucket, Kafka, Stripe, Kubernetes and the console.
+
+| Stumble | Now |
+|---|---|
+| The providers' contract said that a node "believes a 202" only if it has `not_executed`. An author who wants to be believed would then promise that a running call is not running | It says what the field means, and to leave it out of a 202 for a call that the provider is working on |
+| The local upgrade restarted only the nodes, so the simulators of 0.5.0 lacked the abilities of version 6 | The page restarts the simulators too |
+| `verify` ended the sale with `FAIL: P1, P14`, because 53 orders that were placed by hand still stood at a wait. P1 said that each "waits for nothing, as if an event was lost" | Both pages say to pass or cancel such orders first. **`verify` itself is unchanged:** `Durability` and `Settling` don't look at an open wait |
+| The demo ends with `no evidence` and `not judged`, and sends the reader to a page that explained neither. That page also named eight faults without saying what they do | It has a table of each |
+| "In a checkout you also need Maven", on the page "A first checkout" | The manual says "the source tree" |
+| The sale's `status` showed a limit of 5,000,000, after step 1 had set 9,000,000. Its 75 replicas did not fit 24 shards | Corrected, and explained |
+| The `curl` that checks a staff token failed on the cluster's own CA | It has `--cacert` |
+| The runbook's `Only nodes` and the checkout's "replay it with a new card" linked to the wrong sections | Corrected |
+| The contract used *note*, *row*, *stands* and *position* before it explained them. The guarantees and the page on replication packed several rules into one sentence | Rewritten. No promise was meant to change |
+
+An order's body, the pass of a wait and a node's options file were each rewritten as people and editors save them, in 48, 45 and 25 ways. None was misread.
+The 20, 14 and 3 that were refused each got a message with the field, the option or the place in the JSON. An empty body passes a wait without amending the order, since the body is optional.
