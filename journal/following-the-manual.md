@@ -70,7 +70,7 @@ These were not run: systemd, adding or removing a machine, a bucket, Kafka, Stri
 |---|---|
 | The providers' contract said that a node "believes a 202" only if it has `not_executed`. An author who wants to be believed would then promise that a running call is not running | It says what the field means, and to leave it out of a 202 for a call that the provider is working on |
 | The local upgrade restarted only the nodes, so the simulators of 0.5.0 lacked the abilities of version 6 | The page restarts the simulators too |
-| `verify` ended the sale with `FAIL: P1, P14`, because 53 orders that were placed by hand still stood at a wait. P1 said that each "waits for nothing, as if an event was lost" | Both pages say to pass or cancel such orders first. **`verify` itself is unchanged:** `Durability` and `Settling` don't look at an open wait |
+| `verify` ended the sale with `FAIL: P1, P14`, because 53 orders that were placed by hand still stood at a wait. P1 said that each "waits for nothing, as if an event was lost" | `verify` passes an order whose wait still has time |
 | The demo ends with `no evidence` and `not judged`, and sends the reader to a page that explained neither. That page also named eight faults without saying what they do | It has a table of each |
 | "In a checkout you also need Maven", on the page "A first checkout" | The manual says "the source tree" |
 | The sale's `status` showed a limit of 5,000,000, after step 1 had set 9,000,000. Its 75 replicas did not fit 24 shards | Corrected, and explained |
