@@ -123,6 +123,9 @@ class Market(Shoppers):
             refused = [(each, answer) for each, answer in zip(tabs, answers, strict=True) if answer.status == 409]
             for each in refused[:2]:
                 await self._change(partial(self._client.deliver_late, *each), 0)
+            if not first:
+                # This one is first sent after a restore, which may have lost its rivals and found them again.
+                self.repeats.append(partial(self._client.place, tab(2 * TABS - 1), fenced=True))
             await self._pause(dice.uniform(0, 4 * self._linger_s))
 
     async def _place_first(self, dice: random.Random, number: int, kind: str, **fields: Any) -> View | None:

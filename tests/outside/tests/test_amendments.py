@@ -74,3 +74,9 @@ class AmendmentsTest(unittest.TestCase):
             again.contents.update({"amount": 3} | record.intents[0].amendment if renewed_as_amended else {})
             record.ledger += [entry("good", "void", 5, undone=[20]), again]
             self.assertEqual(wrong, any("a call differs" in story for story in judge(record).stories["P19"]))
+
+    def test_a_first_hold_may_be_for_the_new_total_only_after_the_amendment(self) -> None:
+        for asked_at, shown, wrong in ((1.9, True, False), (2.15, True, True), (1.9, False, True)):
+            record = amended_record(asked_at, shown, captured=3 if shown else 5)
+            record.ledger[0].contents.update({"amount": 3} | record.intents[0].amendment)
+            self.assertEqual(wrong, any("a call differs" in story for story in judge(record).stories["P19"]))

@@ -3,7 +3,7 @@
 import unittest
 
 from outside.judge.service import BESIDE_A_DEAD_MACHINE
-from outside.record import Call, Fault, Record
+from outside.record import Call, Fault, Record, Restore
 
 from .story import CONFIRMED, REJECTED, call, honest_record, read, unavailable, view
 from .test_judge import judge
@@ -31,6 +31,15 @@ class ClaimsTest(unittest.TestCase):
         self.assertEqual("", stories(claiming(2), "D22"))
         self.assertIn("has more than the limit", stories(claiming(1), "D22"))
         self.assertIn("at one time", stories(claiming(2, read(12, "bad")), "D22"))
+
+    def test_an_order_that_came_back_counts_once_its_recovery_has_ended(self) -> None:
+        for recovered_at, wrong in ((10, True), (12, False)):
+            record = claiming(1)
+            record.returned.add("good")
+            record.restores.append(Restore(0.5, 6, 7))
+            record.faults.append(Fault("all nodes restored", 6, recovered_at, on_nodes=True))
+            record.intents[1].body.pop("claims")
+            self.assertEqual(wrong, "at one time" in stories(record, "D22"))
 
     def test_a_limit_refuses_only_when_it_is_full(self) -> None:
         self.assertEqual("", stories(claiming(2, limit_reached(2)), "D22"))

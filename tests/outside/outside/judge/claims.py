@@ -1,4 +1,7 @@
-"""What the manual promises of limits for each customer. A restore forgets the claims of the orders that it has lost."""
+"""What the manual promises of limits for each customer.
+
+An order that a restore has lost counts again once its recovery has ended.
+"""
 
 from collections import Counter
 from typing import Any
@@ -38,15 +41,27 @@ def _claimants(evidence: Evidence) -> dict[str, list[Order]]:
     return group(claiming, lambda order: order.intent.customer)
 
 
+def _may_have_missed(evidence: Evidence, order: Order, rival: Order) -> bool:
+    """Whether the order may have been accepted while a recovery had yet to bring its rival back."""
+    returned = evidence.record.returned
+    if order.id in returned or rival.id not in returned:
+        return False
+    return any(
+        fault.start < restore.recovering_at < fault.end and order.sent < fault.end and restore.restored_at < order.known
+        for restore in evidence.record.restores
+        for fault in evidence.node_faults
+    )
+
+
 def open_orders_count_too(evidence: Evidence, verdicts: Verdicts) -> None:
     """An order counts from when it was first shown until the last answer in which it had not been undone."""
     for orders in _claimants(evidence).values():
-        counted = [order for order in orders if order.id not in evidence.record.returned]
-        for newest in counted:
+        for newest in orders:
             rivals = [
                 order
-                for order in counted
+                for order in orders
                 if order.known <= newest.known
+                and not (_may_have_missed(evidence, order, newest) or _may_have_missed(evidence, newest, order))
                 and any(
                     seen.view.status == "confirmed" or (seen.view.status not in UNDONE and seen.start > newest.known)
                     for seen in order.sightings

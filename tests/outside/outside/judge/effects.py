@@ -175,7 +175,7 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
         last = _contents(order.intent.amended() if _is_amended_unseen(evidence, order) else order.last_intent())
         for operation, wanted in (_contents(order.intent) | {"book": last["book"], "capture": last["capture"]}).items():
             for entry, _ in order.effects[operation]:
-                choices = _holds_allowed(evidence, order, entry) if operation == "authorize" else [wanted]
+                choices = _allowed(evidence, order, entry) if operation in ("authorize", "reserve") else [wanted]
                 same = any(all(entry.contents.get(name) == value for name, value in each.items()) for each in choices)
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
         goods = _contents(order.intent)["reserve"]
@@ -197,19 +197,23 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P19", covered, f"{step} without a live {' and '.join(needs)}", *order.entries)
 
 
-def _holds_allowed(evidence: Evidence, order: Order, hold: Entry) -> list[dict[str, Any]]:
-    """A later hold may be on another card. One that replaces a hold which an amendment had met is for the new total."""
+def _allowed(evidence: Evidence, order: Order, call: Entry) -> list[dict[str, Any]]:
+    """A hold or a reservation is for the order as it was placed, or as an earlier amendment has left it.
+
+    A hold that replaces one which an amendment had met must be for the new total. It may be on another card.
+    """
     intents = [order.intent]
     if order.intent.amendment:
-        calls = [call for call in evidence.calls["amend"] if call.order == order.id and call.status // 100 != 4]
-        ended = max((each.until for each in order.effects["authorize"] if each.until < hold.at), default=-math.inf)
-        if any(call.status == 202 and call.end < ended for call in calls):
+        asked = [each for each in evidence.calls["amend"] if each.order == order.id and each.status // 100 != 4]
+        ended = (hold.until for hold in order.effects["authorize"] if hold.until < call.at)
+        replaced_at = max(ended, default=-math.inf) if call.operation == "authorize" else -math.inf
+        if any(each.status == 202 and each.end < replaced_at for each in asked):
             intents = []
-        if ended > -math.inf and any(call.start < hold.received for call in calls):
+        if any(each.start < call.received for each in asked) and (not order.audited or order.audited.amended):
             intents.append(order.intent.amended())
-    card = hold.contents.get("payment_token")
-    given = {"payment_token": card} if order.given_at(card) < hold.at else {}
-    return [_contents(intent)["authorize"] | given for intent in intents]
+    card = call.contents.get("payment_token")
+    given = {"payment_token": card} if order.given_at(card) < call.at else {}
+    return [_contents(intent)[call.operation] | given for intent in intents]
 
 
 def _contents(intent: Intent) -> dict[str, dict[str, Any]]:
