@@ -80,3 +80,17 @@ These were not run: systemd, adding or removing a machine, a bucket, Kafka, Stri
 
 An order's body, the pass of a wait and a node's options file were each rewritten as people and editors save them, in 48, 45 and 25 ways. None was misread.
 The 20, 14 and 3 that were refused each got a message with the field, the option or the place in the JSON. An empty body passes a wait without amending the order, since the body is optional.
+
+### One failure of the lane `manual`, whose cause is not proven
+
+On three shared cores, the lane once ended the sale with `FAIL: P19`: a capture "executed without a live booking". It was the README's order, which is placed just before `down`, so its calls were in the simulators' previous run. P16 held, so the order had its booking.
+The test deletes its folder, so the ledgers' own times could not be read.
+
+| Tried | Result |
+|---|---|
+| Ten rounds of `up`, an order, `down`, `up`, a load and `verify`, four of them with no pause before `down` | All passed. The booking came 19 to 47 ms before the capture |
+| A stall of 100 ms, put between the two readings with which payment's `SteadyClock` starts, in the first run only | The same line of P19, although the ledgers had the booking 25 ms before the capture |
+| 63 starts of a simulator, seven at a time on three cores | The largest such stall was 1.7 ms, which is too short |
+
+So `verify` can give this false alarm: a stall at a simulator's start shifts its steady clock, and `Timeline` corrects calls from an earlier run by what it measured in the present one. That is the likely cause, but no stall that long was seen to happen by itself.
+Two changes are left to make. `SteadyClock` should repeat its first readings until they are close together, and the test should keep its folder when it fails.
