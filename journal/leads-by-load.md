@@ -44,6 +44,9 @@ The directory's leader asks for a split (`HotShards`) once a shard has for 5 s h
 | Split only the hot shard | Shards split in the order of their numbers, and every format takes a child's range from its number. Not built |
 | **Split up to the hot shard, if each half has a quarter of its requests** | It needs no new stored format. On average it adds half as many shards again, for good |
 
+**That average was too dear in a large cluster.** At the end of [a sale on 96 nodes](fleets-of-0.6.0.md), one region of the warehouse had fallen behind, and the shoppers of its six shards were still polling while the other 186 had gone quiet.
+Shard 189 counted as hot, and the cluster went from 192 shards to 382, for good. So a hot shard is now left alone if its split would add more than 16 shards. Counting only new orders was the other option. It would leave a shard that readers overload unsplit, and would still double a large cluster for one shard.
+
 Customers are hashed, so a real hot shard is mostly one hot customer, such as a guest account. No split helps there, which is why the halves are counted. A child starts on its parent's node, and the rule for two hot shards then parts them.
 
 On real processes, three nodes that stood still for 78% of the time took 600 orders a second, 58% of them on one shard. It was split, no order was turned away, and `verify` passed. The load lagged, so that run shows no gain.

@@ -28,6 +28,9 @@ final class HotShards {
     /** Each shard costs its nodes some CPU, however little it does. */
     private static final int MOST_FOR_A_NODE = 16;
 
+    /** The shards before the hot one split too, and for good. In a large cluster that would cost far more than one hot shard does. */
+    private static final int MOST_AT_ONCE = 16;
+
     /** Heartbeats also come out of turn, and a shorter time shows no rate. */
     private static final Duration SHORTEST_SPAN = Duration.ofMillis(700);
 
@@ -55,7 +58,7 @@ final class HotShards {
                 .filter(each -> each.getKey() < shards.count()
                         && each.getValue().atNanos - each.getValue().hotSince >= PATIENCE.toNanos())
                 .mapToInt(each -> shards.rangeOf(each.getKey()).nextChild() + 1)
-                .filter(count -> count <= MOST_FOR_A_NODE * nodes)
+                .filter(count -> count <= Math.min(MOST_FOR_A_NODE * nodes, shards.count() + MOST_AT_ONCE))
                 .min();
     }
 

@@ -70,6 +70,15 @@ class HotShardsTest {
         assertThat(after(1, 5000, 5000)).hasValue(53);
     }
 
+    @Test
+    void aLargeClusterIsNotDoubledForOneShard() {
+        nodes = 96;
+        shards = new ShardMap(6, 53);
+        assertThat(after(60, 5000, 5000)).isEmpty();
+        shards = new ShardMap(6, 85);
+        assertThat(after(60, 5000, 5000)).hasValue(101);
+    }
+
     private OptionalInt after(int seconds, int lowerEachSecond, int upperEachSecond) {
         for (int second = 0; second < seconds; second++) {
             now += 1_000_000_000;
