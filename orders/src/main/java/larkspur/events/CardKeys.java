@@ -1,10 +1,14 @@
 package larkspur.events;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import larkspur.platform.Seal;
 import larkspur.spi.CallKey;
 import larkspur.spi.v1.Verdict;
 
@@ -32,7 +36,12 @@ public final class CardKeys {
     }
 
     public static String nameOf(String token) {
-        return Integer.toUnsignedString(token.hashCode());
+        return Integer.toUnsignedString(hashOf(token));
+    }
+
+    /** {@link String#hashCode} would give one value to tokens that differ in two letters, as a provider's serial numbers can. */
+    public static int hashOf(String token) {
+        return ByteBuffer.wrap(Seal.sha256(token.getBytes(UTF_8))).getInt();
     }
 
     public static boolean names(CallKey authorization, String token) {

@@ -2,6 +2,7 @@ package larkspur.intake.requests;
 
 import java.util.Optional;
 import java.util.OptionalLong;
+import larkspur.events.CardKeys;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.StoredOrder;
@@ -44,7 +45,7 @@ record CardRequest(Request request) implements OrderChange {
         Optional<PaymentWait.Card> earlier = PaymentWaits.cardOf(order.state(), request.getActionKey());
         if (earlier.isPresent()
                 && !order.state().isFinal()
-                && earlier.get().getTokenHash() != request.getPaymentToken().hashCode()) {
+                && earlier.get().getTokenHash() != CardKeys.hashOf(request.getPaymentToken())) {
             return Storefront.refuse(Refusal.KEY_REUSED);
         }
         if (earlier.isPresent() || request.getWished()) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import larkspur.events.CardKeys;
 import larkspur.events.OrderEvent.CardReplaced;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ResumeWanted;
@@ -112,7 +113,7 @@ public final class PaymentWaits {
 
     public static void replaceCard(StoredOrder order, long key, String token) {
         end(order, Wait.State.PASSED, "");
-        change(order, payment -> payment.addCardsBuilder().setKey(key).setTokenHash(token.hashCode()));
+        change(order, payment -> payment.addCardsBuilder().setKey(key).setTokenHash(CardKeys.hashOf(token)));
         order.apply(new Fact.ShopperAwaited(""));
         order.publish(new CardReplaced(token));
         Timeouts.set(order);

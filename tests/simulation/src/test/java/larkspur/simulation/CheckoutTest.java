@@ -208,6 +208,38 @@ class CheckoutTest {
         });
     }
 
+    /** "Aa" and "BB" have the same {@link String#hashCode}. */
+    @Test
+    void aRestoreTellsApartCardsWhoseTokensDifferInTwoLetters() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.decide(givingCard(order, "a", "tok_challenge_failAa"));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(40);
+            shop.decide(givingCard(order, "b", "tok_challenge_failBB"));
+
+            restoreWithoutAReplay(shop, copy);
+            shop.idle(2);
+            shop.intervene("replay", order);
+            shop.idle(2);
+
+            assertThat(tokensTried(shop))
+                    .containsExactly("tok_decline", "tok_challenge_failAa", "tok_challenge_failBB");
+            shop.intervene("cancel", order);
+        });
+    }
+
+    @Test
+    void aKeyRefusesACardWhoseTokenDiffersInTwoLetters() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.decide(givingCard(order, "a", "tok_declineAa"));
+
+            assertThat(shop.decide(givingCard(order, "a", "tok_declineBB")).getProblem())
+                    .isEqualTo("key_reused");
+        });
+    }
+
     @Test
     void aCardThatWasReplacedBeforeTheCopyRenewsAHoldFromAfterIt() {
         Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
