@@ -61,9 +61,10 @@ public final class Archive {
      *
      * @param held whether orders stay on the nodes because they would have only one copy in the archive
      * @param singleCopies at least so many files have yet to get their second copy
+     * @param unsureOfCopies whether some files have yet to be compared with their second copies
      * @param overdue zero, unless a shard has gone without a whole sweep for far too long
      */
-    public record Delays(boolean held, int singleCopies, Duration overdue) {}
+    public record Delays(boolean held, int singleCopies, boolean unsureOfCopies, Duration overdue) {}
 
     private final MemoryBudget budget;
     private final ReadRate rate;
@@ -82,7 +83,7 @@ public final class Archive {
     /** Null until the settings first name a store. */
     private @Nullable Reader reader;
 
-    private Supplier<Delays> delays = () -> new Delays(false, 0, Duration.ZERO);
+    private Supplier<Delays> delays = () -> new Delays(false, 0, false, Duration.ZERO);
     private Supplier<Status> status;
     private Supplier<Optional<String>> trouble;
 
@@ -214,7 +215,7 @@ public final class Archive {
                         .orElse(cause))
                 .or(archivist::lackingFiles);
         delays = () ->
-                new Delays(!archivist.mayArchive() && settings.isOn(), rollCall.singleCopies(), archivist.overdue());
+                new Delays(!archivist.mayArchive() && settings.isOn(), rollCall.singleCopies(), rollCall.isUnsureOfCopies(), archivist.overdue());
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),

@@ -7,12 +7,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import larkspur.archive.SweepBatch.File;
 import larkspur.intake.v1.ArchiveRequest;
 import larkspur.intake.v1.BatchPage;
@@ -27,10 +30,17 @@ import org.slf4j.LoggerFactory;
  */
 final class RollCall {
     private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
+    private static final Duration POLL = Duration.ofSeconds(1);
     private static final Duration LEAST_REST = Duration.ofMinutes(1);
 
     /** Stores bill each listing, and a large archive takes many. */
     private static final int RESTS_TO_WORK = 100;
+
+    /** The health report warns meanwhile, so a roll call that has failed is repeated this many times sooner. */
+    private static final int HURRY_WHEN_UNSURE = 10;
+
+    /** Below it, a shard's other leaders may be of a release that writes no second copies. */
+    private static final int VERSION_AT_WHICH_ALL_COPY = 6;
 
     private static final Duration LONGEST_REST = Duration.ofHours(1);
 
@@ -51,10 +61,13 @@ final class RollCall {
     /** The files of the shard in hand that have one copy. */
     private final Deque<File> single = new ArrayDeque<>();
 
+    /** By shard, the stores that both had all its files at the end of a roll call. */
+    private final Map<Integer, MovableStore.Places> copiedAt = new HashMap<>();
+
     private long singleSinceNanos;
     private long beganNanos;
     private long endedNanos;
-    private long restNanos = LEAST_REST.toNanos();
+    private long restNanos;
     private boolean unfinished;
     private Optional<Home> lastHome = Optional.empty();
 
@@ -64,11 +77,12 @@ final class RollCall {
         this.labels = labels;
         this.worker = worker;
         this.onAbsence = onAbsence;
+        this.endedNanos = loop.nanoTime();
     }
 
     void rest() {
-        loop.schedule(LEAST_REST, () -> {
-            if (unfinished || !labels.usable().equals(lastHome) || loop.nanoTime() - endedNanos >= restNanos) {
+        loop.schedule(POLL, () -> {
+            if (isDue()) {
                 unfinished = false;
                 lastHome = labels.usable();
                 beganNanos = loop.nanoTime();
@@ -77,6 +91,30 @@ final class RollCall {
                 rest();
             }
         });
+    }
+
+    private boolean isDue() {
+        long restedNanos = loop.nanoTime() - endedNanos;
+        boolean isUnsure = isUnsureOfCopies();
+        if (restedNanos >= LEAST_REST.toNanos()
+                && (unfinished || !labels.usable().equals(lastHome) || restedNanos >= restNanos)) {
+            return true;
+        }
+        return isUnsure && labels.usable().isPresent() && (!unfinished || restedNanos >= restNanos / HURRY_WHEN_UNSURE);
+    }
+
+    /** Whether this node leads a shard whose files it has not yet seen to be in both of the stores that the settings name. */
+    boolean isUnsureOfCopies() {
+        MovableStore.Places places = labels.places();
+        boolean othersCopy = intakes.clusterVersion() >= VERSION_AT_WHICH_ALL_COPY;
+        copiedAt.entrySet()
+                .removeIf(entry -> !entry.getValue().equals(places) || !(othersCopy || intakes.leads(entry.getKey())));
+        return places.hasSecondCopies()
+                && !places.archive().equals(StoreAddress.NONE)
+                && IntStream.range(0, intakes.shards())
+                        .anyMatch(shard -> intakes.leads(shard)
+                                && shard == intakes.folderOf(shard)
+                                && !copiedAt.containsKey(shard));
     }
 
     /** At least so many files are known to have one copy. */
@@ -133,11 +171,13 @@ final class RollCall {
                     copies ? inOneStore : List.of());
         };
         worker.run(() -> home.within(listing), found -> {
-            unfinished |= found.isEmpty();
-            found.ifPresent(findings -> {
-                findings.absent.forEach(onAbsence);
-                single.addAll(findings.single);
-            });
+            if (found.isEmpty()) {
+                unfinished = true;
+                then.run();
+                return;
+            }
+            found.get().absent.forEach(onAbsence);
+            single.addAll(found.get().single);
             singleSinceNanos = loop.nanoTime();
             copyNext(home, shard, 0, then);
         });
@@ -160,6 +200,7 @@ final class RollCall {
 
     private void copyNext(Home home, int shard, int copied, Runnable then) {
         if (single.isEmpty()) {
+            copiedAt.put(shard, home.places());
             if (copied > 0) {
                 LOG.info("Shard {} has given {} files of the archive a second copy", shard, copied);
             }

@@ -42,6 +42,9 @@ public final class NodeChecks {
             findings.raise(Alarm.ARCHIVE_LACKS_COPIES, "The archive has only one copy of at least {count file} so far.")
                     .setCount(delays.singleCopies())
                     .setDetail("They are being copied.");
+        } else if (delays.unsureOfCopies()) {
+            findings.raise(Alarm.ARCHIVE_LACKS_COPIES, "Some of the archive's files may have only one copy.")
+                    .setDetail("The nodes are comparing the archive with the backup's store, and copy what it lacks.");
         }
         if (!delays.overdue().isZero()) {
             findings.raise(Alarm.ARCHIVE_LATE, "Archiving is late: a shard has not been swept whole for {age}.")

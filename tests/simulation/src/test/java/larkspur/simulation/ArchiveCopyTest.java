@@ -114,6 +114,34 @@ class ArchiveCopyTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"NONE", "FULL"})
+    void theNodesWarnFromTheMomentThatThereIsABackupUntilEveryEarlierFileHasItsCopy(Trouble trouble) {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            archiveSome(shop);
+            int files = shop.world.objectStores.files().size() - 1;
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            shop.world.backupStore.setTrouble(trouble);
+
+            for (int second = 0; second < 150; second++) {
+                shop.idle(1);
+                if (second == 80) {
+                    shop.world.backupStore.setTrouble(Trouble.NONE);
+                }
+                assertThat(copies(shop).size() >= files || warnsOfCopies(shop))
+                        .as("after %d s", second)
+                        .isTrue();
+            }
+
+            assertThat(copies(shop)).hasSize(files);
+            assertThat(warnsOfCopies(shop)).isFalse();
+        });
+    }
+
+    private static boolean warnsOfCopies(Shop shop) {
+        return delays(shop).stream().anyMatch(delays -> delays.singleCopies() > 0 || delays.unsureOfCopies());
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"DOWN", "FULL", "FAILING_HALFWAY"})
     void whileTheBackupsStoreTakesNoCopyOrdersStayOnTheNodesAndArchivedOnesAreRead(Trouble trouble) {
         withArchivedOrders((shop, placed) -> {
