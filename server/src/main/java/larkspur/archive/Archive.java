@@ -214,8 +214,11 @@ public final class Archive {
                         .map(home -> home.withAdvice(cause, archivist.lackingFiles()))
                         .orElse(cause))
                 .or(archivist::lackingFiles);
-        delays = () ->
-                new Delays(!archivist.mayArchive() && settings.isOn(), rollCall.singleCopies(), rollCall.isUnsureOfCopies(), archivist.overdue());
+        delays = () -> new Delays(
+                !archivist.mayArchive() && settings.isOn(),
+                rollCall.singleCopies(),
+                rollCall.isUnsureOfCopies(),
+                archivist.overdue());
         status = () -> new Status(
                 labels.usable().isPresent(),
                 archivist.archived(),
