@@ -1074,3 +1074,8 @@ A model tester who wrote none of them read the changes from ee38f6d1 to 11cc2ee0
 |---|---|---|
 | `verify`, P1 and P14 | **Looser.** An order may be unfinished at the audit if it shows an open wait whose `until` has not come. One that is past it still fails both. The simulation's `Closing` still demands that no order waits | A model tester's order stood at a review, and `verify` said that it waited for nothing. `StillWaitingTest` has both cases |
 | The outside check's `settle`, in 6b2cbb43 | **Stricter.** It cancels an order without a card only in the scenarios whose shoppers give further cards. Elsewhere such an order stays stuck, and fails the run | Read by someone who did not write it, and accepted |
+
+## A late pass that amends
+
+`verify`'s P6 is **looser** in one case, which seed 394010055894 met. A cancelled or rejected order whose wait may go from `passed` back to `closed`, because no pass of it got 202 and one recovery only found its note, may lose that pass's amendment with it.
+The manual states that edge. P35 still demands every amendment that got 202.

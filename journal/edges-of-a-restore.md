@@ -17,3 +17,9 @@ Waits, checkouts, amendments and claims each added an exception for restores to 
 
 - The claims of a lost order that only the archive brings back, after both providers have deleted its calls.
 - If the nodes are restored and the adapter's database has also lost a pass's note, the amendment is lost without a trace, and a passed or timed-out wait then books the old address. That breaks the assumption that providers keep their notes.
+
+## Two restores, and an order that has only waited
+
+Seeds 394010055830, 394010055838 and 394010055866 restored an early copy, whose recovery parked a waiting order, and then a later copy of the first history. By that copy the order had only waited, so it read `pending` again and went on with no replay.
+No call tells of a parking. But the providers' fences tell that a timeline has been which the data never had. Such a recovery now parks every waiting order, at the price of a look-up and a replay for each.
+We did not go by the distance between the copy's timeline and the new one, since a recovery that starts over skips timelines too. `WaitsTest.aWaitingOrderThatOneRestoreHasParkedIsNotPendingAfterAnother` plays it.

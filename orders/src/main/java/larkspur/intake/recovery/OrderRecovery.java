@@ -48,6 +48,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.PaymentWaits;
+import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
@@ -318,7 +319,7 @@ public final class OrderRecovery implements RecoveryRules {
     @Override
     public Optional<ByteString> takeUnfinished(Transaction tx, ByteString from) {
         boolean takesAll = RecoveryRow.read(tx).getRestartsStreams();
-        if (!takesAll && !UndecidedOrders.hasUncheckedKeys(tx)) {
+        if (!takesAll && !mayHaveParkedWaitingOrders(tx) && !UndecidedOrders.hasUncheckedKeys(tx)) {
             return Optional.empty();
         }
         // Only finished orders are sealed, so an empty span of time leaves none of the others out.
@@ -330,6 +331,11 @@ public final class OrderRecovery implements RecoveryRules {
         });
         orders.forEach(key -> takeIfUnfinished(tx, new OrderRef(key), takesAll));
         return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
+    }
+
+    /** No call tells of that, since the other recovery may have begun from an earlier copy. */
+    private static boolean mayHaveParkedWaitingOrders(Transaction tx) {
+        return RecoveryRow.read(tx).getMissedARecovery() && Feature.WAITS.isOnAt(tx.clusterVersion());
     }
 
     /** An unfinished order whose key a listed one has too must not go on, though the row that would have named it is absent. */
@@ -346,6 +352,9 @@ public final class OrderRecovery implements RecoveryRules {
         }
         if (state.isFinished()) {
             return;
+        }
+        if (state.isUnderWay() && state.isHeldBack() && mayHaveParkedWaitingOrders(tx)) {
+            UndecidedOrders.take(tx, order, note -> note.setMayHaveBeenParked(true));
         }
         if (!state.keyDigest.isEmpty()
                 && UndecidedOrders.isUnchecked(tx, ClientKeys.nameOf(order.key(), state.keyDigest))) {

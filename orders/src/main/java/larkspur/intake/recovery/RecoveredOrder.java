@@ -315,7 +315,7 @@ final class RecoveredOrder {
     }
 
     private boolean hasOnlyWaited() {
-        return RecoveredWaits.hasOnlyWaited(stored, order.state(), ledger);
+        return !note.getMayHaveBeenParked() && RecoveredWaits.hasOnlyWaited(stored, order.state(), ledger);
     }
 
     /** The step that waits has not begun, so the letter is intake's own. The waits run on while the order is parked. */

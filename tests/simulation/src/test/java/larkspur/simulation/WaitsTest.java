@@ -97,6 +97,27 @@ class WaitsTest {
         });
     }
 
+    /** The later copy knows nothing of the first recovery, and no provider has heard of the order since it was taken. */
+    @Test
+    void aWaitingOrderThatOneRestoreHasParkedIsNotPendingAfterAnother() {
+        run(shop -> {
+            shop.world.recoveries.leaveParked();
+            shop.fail("refuse reserve");
+            SeenOrder order = place(shop, "shipping", LONG, "cancel");
+            Backups.Copy early = shop.world.backups.take();
+            shop.heal();
+            shop.idle(10);
+            Backups.Copy late = shop.world.backups.take();
+            shop.restore(early);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+
+            shop.restore(late);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
+        });
+    }
+
     @Test
     void aCancellationBeatsAPassThatStillLacksItsNote() {
         run(shop -> {

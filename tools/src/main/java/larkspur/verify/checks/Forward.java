@@ -82,6 +82,7 @@ public final class Forward {
         }
         // A recovery may have shown a pass that came too late, and a later one may start from a copy that knows better.
         boolean mayLoseLatePass = recovered && from.isCalledOff() && Recoveries.timelineIn(was) > 0;
+        boolean lostLatePass = false;
         for (int place = 0; place < Math.min(was.getWaitsCount(), is.getWaitsCount()); place++) {
             if (goesBack(was.getWaits(place), is.getWaits(place), recovered)
                     && !(mayLoseLatePass
@@ -93,8 +94,12 @@ public final class Forward {
                                 was.getWaits(place).getState(),
                                 is.getWaits(place).getState());
             }
+            lostLatePass |= mayLoseLatePass
+                    && was.getWaits(place).getState().equals("passed")
+                    && is.getWaits(place).getState().equals("closed");
         }
-        if (is.getTotal() > was.getTotal() || (was.hasAmended() && !keepsAmendment(was, is))) {
+        // Its amendment goes with it. P35 holds the rest against the passes that were accepted.
+        if (!lostLatePass && (is.getTotal() > was.getTotal() || (was.hasAmended() && !keepsAmendment(was, is)))) {
             return "it lost an amendment";
         }
         if (to.is("pending") && !from.is("pending")) {

@@ -410,6 +410,9 @@ final class Fencing {
         if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
             run.changeRow(row -> row.setRestartsStreams(true).setDoubtsAll(true));
         }
+        if (groups.stream().allMatch(group -> Fence.parse(group.getFence()).timeline() < timeline - 1)) {
+            run.changeRow(row -> row.setMissedARecovery(true));
+        }
         if (groups.stream().anyMatch(RecoveryReply::getResumed)) {
             run.changeRow(row -> row.setResumed(true));
         }

@@ -230,6 +230,7 @@ public final class ShardRecovery {
                     .clearDoubtsAll()
                     .clearRestartsStreams()
                     .clearResumed()
+                    .clearMissedARecovery()
                     .clearBackupEnd()
                     .clearUpgrading());
             RecoveryReport report = run.row().getReport();
