@@ -104,4 +104,4 @@ The tool then stopped its climb at 1.9 cores, and now goes on into overload, whe
 - **The work is spread thin, and waits for memory.** The roofline of 26 µs counts no wait for memory. No single change that we know of is worth more than 5%, and the goal needs a third.
 - **There is a cliff.** Once calls queue on disk, an order costs about twice as much: checkpoints and merges take 45 to 80 µs, and pauses copy 39 MB in 70 to 130 ms. A node that has fallen off does not come back while the rate lasts.
 - **Collections.** An open order still has over 20 objects, and a pause takes 11 ms at 6,250 a second. The first two after a start take 30 to 160 ms, since they copy all that the rehearsal left. A collection before the node says that it is ready is untried.
-- **The cache's profiles.** Without them (`-XX:-AOTReplayTraining`) a warm loop was 3% to 4% cheaper in two runs. They stay, since nobody has timed a restart into a sale without them.
+- **The cache's profiles.** Without them (`-XX:-AOTReplayTraining`) a warm loop was 3% to 4% cheaper in two runs. They stay, since [a restart into a sale is far worse without them](starting-warm.md#the-profiles-stay).

@@ -53,4 +53,14 @@ On real processes, three nodes that stood still for 78% of the time took 600 ord
 It did show a node handing a shard that was catching up, and so looked hot, to an heir that was full. The heir must now be the less busy.
 
 At the full rate, on nodes that stayed busy, the first rule split six shards into 43. Each split halves the other shards too, so the hot one's pieces stayed seven times as hot as they. A shard must now also have more than one node's equal part of all requests,
-since moving leads can even out anything smaller. By that sum the same sale ends at seven shards. Only a unit test has checked it.
+since moving leads can even out anything smaller. By that sum the same sale should end at seven shards. These runs on three real nodes checked it, and `verify` passed in each.
+
+| Sale | Shards, from 6 |
+|---|---|
+| 58% of 2,000 to 3,000 orders a second on shard 0, with stolen CPU and a kill | 7 |
+| 92% of 2,000 to 2,500 on shard 5, likewise. It is the last to split | 12, and 15 s later 24. There it stayed, though the nodes remained overloaded |
+| `bench/spikes/run hot`, three times: 58% of 6,250 and 10,000 on shard 0 | 13, 7 and 19 |
+| The other 18 sales of those rounds, with overloads and faults but even traffic | No split |
+
+**So it stops, but later than the sum said.** A half has 29% of the orders and the threshold is 33% of the requests, so little is needed to cross it. Which requests did so was not traced.
+A margin on that threshold, and more patience before a second split, are untried.

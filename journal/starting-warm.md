@@ -46,6 +46,19 @@ A node that joins or returns to a cluster at work does all of its warming up fir
 
 The price is that a sale which begins in the very second of readiness meets a colder node than it did.
 
+## The profiles stay
+
+A warm loop was 3% to 4% cheaper without the cache's profiles (`-XX:-AOTReplayTraining`) in some runs, so we timed what they are for. Three nodes were killed at 6,250 orders a second, with four such clusters side by side and without `verify`.
+
+| Variant, with a brake from 150 ms | Orders not accepted | Of those, in doubt |
+|---|---|---|
+| **The profiles, and an optimizing compiler that gives way** | 38,542 | 2,974 |
+| The profiles, and that compiler at its usual priority | 102,201 | 29,832 |
+| No profiles, in two rounds | 92,065; 154,534 | 22,528; 84,094 |
+| No profiles, and the usual priority | 164,837 | 57,643 |
+
+The second round was worse for all: two clusters with profiles and later brakes had 67,599 and 76,965 in it. In both rounds the profiles at least halved the loss.
+
 ## TLS
 
 Behind nginx, three cold nodes were full at 1,000 orders a second, and thousands of orders ended in doubt. The rehearsal had no TLS and no HTTP/1.1. A node with TLS now rehearses both, with a throw-away authority and connections that come and go.
