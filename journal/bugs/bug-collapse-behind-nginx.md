@@ -26,3 +26,4 @@ With nginx's default of 128 streams, the client has at most 8,192 requests open,
 **Test.** None is in the build, since the collapse needs a real nginx that is short of CPU.
 
 **Still open.** nginx has no queue before `max_conns`, so a stall still costs 502s, and a few orders use up their tries. On nodes that had served no TLS yet and had not warmed up, a sale of 1,000 a second left 1,220 of 31,250 undecided, and was slow for over 20 s. That is K36.
+In [three later runs](../spikes-measured.md) at 3,000 a second, a stall of a second left none undecided, and the slowest accept took 5.1 s.

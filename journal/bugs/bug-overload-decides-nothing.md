@@ -9,4 +9,4 @@
 **A fix that was undone.** Commit 9c1f63b3 refused an order's last try with `too_busy`. Its answers were true, but a restart under load then lost more orders and left no fewer undecided.
 [Refusing orders under overload](../refusing-under-overload.md) has the runs.
 
-**Test.** `CrowdTest.aCrowdThatAllComesBackGetsDecisions` is expected to fail.
+**What was done instead.** A try that is shed now [says that it placed nothing](../steady-admission.md#saying-that-nothing-was-placed). `CrowdTest` passes, and [some orders still end in doubt](../spikes-measured.md) on real nodes.
