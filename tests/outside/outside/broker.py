@@ -44,7 +44,7 @@ class Broker:
         self._settings.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
         await self._run("kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", self._settings)
         self.start()
-        await self._tool("TopicCommand", "--create", "--partitions=12")
+        await self._tool("TopicCommand", "--create", "--partitions=12", "--config=message.timestamp.type=LogAppendTime")
 
     def start(self) -> None:
         with (self._folder / "broker.log").open("ab") as log:
@@ -61,10 +61,10 @@ class Broker:
             await asyncio.to_thread(self._process.wait)
 
     async def read_topic(self) -> Iterator[Event]:
-        shown = [f"--formatter-property=print.{name}=true" for name in ("partition", "key")]
+        shown = [f"--formatter-property=print.{name}=true" for name in ("timestamp", "partition", "key")]
         text = await self._tool("consumer.ConsoleConsumer", "--from-beginning", "--timeout-ms=8000", *shown)
-        rows = (line.split("\t", 2) for line in text.splitlines() if line.startswith("Partition:"))
-        return (Event(int(partition.removeprefix("Partition:")), key, value) for partition, key, value in rows)
+        rows = (line.split("\t", 3) for line in text.splitlines() if line.startswith("LogAppendTime:"))
+        return (Event(_number(partition), key, value, _number(at) / 1000) for at, partition, key, value in rows)
 
     async def _tool(self, name: str, *options: str) -> str:
         where = f"--bootstrap-server={self.address}", f"--topic={TOPIC}"
@@ -75,6 +75,10 @@ class Broker:
         if done.returncode:
             raise RuntimeError(f"{arguments[0]} failed: {done.stdout}{done.stderr}")
         return done.stdout
+
+
+def _number(labelled: str) -> int:
+    return int(labelled.partition(":")[2])
 
 
 def _java(*arguments: str | Path) -> list[str | Path]:

@@ -238,6 +238,7 @@ class Event(NamedTuple):
     partition: int
     key: str
     value: str
+    appended: float = 0  # when the broker stored it
 
 
 class Glance(NamedTuple):

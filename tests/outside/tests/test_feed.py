@@ -7,7 +7,7 @@ from outside.judge import examine
 from outside.judge.evidence import Evidence
 from outside.record import Event
 
-from .story import honest_record, intent
+from .story import call, honest_record, intent
 
 STEPS = ["payment.authorized", "stock.reserved"]
 COURSES = {
@@ -38,6 +38,19 @@ def broken(events: list[Event]) -> int:
 class FeedTest(unittest.TestCase):
     def test_an_honest_topic_passes_with_late_repeats(self) -> None:
         self.assertEqual(0, broken(topic() + topic()[:2]))
+
+    def test_only_an_earlier_erasure_takes_the_metadata_of_an_event(self) -> None:
+        cases = (202, True, 61, 0), (202, True, 59, 1), (409, True, 61, 1), (202, False, 61, 1)
+        for status, erased, appended, wrong in cases:
+            record = honest_record()
+            record.intents[0].body["metadata"] = {"cart": "1"}
+            record.intents[0].body["lines"][0]["metadata"] = {"seller": "2"}
+            record.calls[-1].views[-1] = record.calls[-1].views[-1]._replace(erased=erased)
+            record.calls.append(call("erase", 60, status=status))
+            events = topic(good=COURSES["good"] + ["order.erased"] * erased)
+            record.setup = record.setup._replace(feed=True)
+            record.events = [event._replace(appended=appended) for event in events]
+            self.assertEqual(wrong, examine(Evidence(record)).broken["D14"])
 
     def test_the_id_of_a_stuck_order_is_judged(self) -> None:
         events = topic(slow=[*COURSES["slow"][:3], "order.stuck", *COURSES["slow"][3:]])

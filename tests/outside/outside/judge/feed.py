@@ -27,10 +27,12 @@ def the_feed_tells_each_order(evidence: Evidence, verdicts: Verdicts) -> None:
     by_key = group(evidence.record.events, lambda event: event.key)
     for key, events in by_key.items():
         verdicts.expect("D14", key in evidence.orders, "events of no known order", *events)
+    erasures = group((call for call in evidence.calls["erase"] if call.status != 409), lambda call: call.customer)
     for order in evidence.orders.values():
         if order.audited and order.intent:
             events = by_key.get(order.id, [])
-            flaws = _flaws_of_delivery(order.id, events) or _flaws_of_content(order, order.audited, events)
+            erasing = min((call.start for call in erasures[order.audited.customer]), default=math.inf)
+            flaws = _flaws_of_delivery(order.id, events) or _flaws_of_content(order, order.audited, events, erasing)
             verdicts.expect("D14", not flaws, "an order's events are wrong", flaws, order.audited, *events)
 
 
@@ -64,11 +66,15 @@ def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
     )
 
 
-def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[str]:
+def _flaws_of_content(order: Order, final: View, events: list[Event], erasing: float) -> list[str]:
     firsts, body = _first_copies(events), order.intent.body
     types = [type_of(event) for event in firsts]
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
+    placed |= details(body)
+    told = data.get("order.placed", {})
+    if final.erased and "metadata" not in told and any(erasing < event.appended for event in events[:1]):
+        placed = _without_metadata(placed) | {"lines": [*map(_without_metadata, body["lines"])]}
     parcels = [event["data"] for event in firsts if type_of(event) == "shipment.added"]
     courses = _courses(order, final)
     replays_of_captures = types.count("payment.capture_failed") + order.own_replays(math.inf)
@@ -82,13 +88,18 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
         replays=0 <= final.replays - types.count("order.replayed") <= replays_of_captures,
         refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status != "stuck" for seen in order.sightings),
-        placed=(placed | details(body)).items() <= data.get("order.placed", {}).items(),
+        placed=placed.items() <= told.items(),
         declined=data.get("order.rejected", {}).get("decline_code") == (final.decline_code or None),
         tracking=data.get("order.confirmed", {}).get("tracking_number") == final.tracking_number,
         reason=final.status != "rejected" or data.get("order.rejected", {}).get("reason") == final.reason,
         effects=all(order.effects[operation] for kind, operation in EFFECTS.items() if kind in types),
         version=firsts[-1]["data"]["version"] <= final.version,
     )
+
+
+def _without_metadata(fields: dict[str, Any]) -> dict[str, Any]:
+    """An event that still waits on the nodes is erased with its order."""
+    return {name: value for name, value in fields.items() if name != "metadata"}
 
 
 def refunds_told(events: list[dict[str, Any]]) -> dict[tuple[str, int], list[str]]:
