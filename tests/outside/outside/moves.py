@@ -145,12 +145,19 @@ class Moves:
             await self.await_rest()
 
     async def lose_a_zone(self) -> None:
-        """Its replicas are rebuilt in the other two, and then its nodes return with what they had."""
+        """It is awaited for longer than a node. Then it is rebuilt in the other two zones, and its nodes return."""
         zone = self._cluster.zones[self._dice.choice(self._cluster.members)]
         nodes = [node for node in self._cluster.members if self._cluster.zones[node] == zone]
         async with self._faults.fault("a zone lost and back", victims=nodes, moves_leaders=True):
             await self._cluster.stop(nodes)
+            await asyncio.sleep(2 * REPAIR_AFTER_S)
+            view = await self._await("an answer", "/v1/nodes", bool)
+            states = [node["state"] for node in view["nodes"] if node["id"] in nodes]
+            awaited = set(states) == {"active"} and not view["moves"]["repairing"]
+            self._recorder.add(Probe("D8", awaited, f"a zone that is down was not awaited: {states}, {view['moves']}"))
+            await self._cluster.change_setting("repair-after=2s")  # or the zone's wait would take eight minutes
             await self._await_state(nodes, "lost")
+            await self._cluster.change_setting(f"repair-after={REPAIR_AFTER_S}s")
             await self.await_rest()
             for node in nodes:
                 self._cluster.start(node)
