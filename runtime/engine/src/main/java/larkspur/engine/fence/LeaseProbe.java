@@ -74,7 +74,7 @@ final class LeaseProbe {
             return;
         }
         long runOutThrough = leases.runOutThrough();
-        region.witness().fences(caller, answer -> {
+        HedgedRequest.<Witness.FencesAnswer>send(loop, () -> !stopped, to -> region.witness().fences(caller, to), answer -> {
             if (stopped) {
                 return;
             }

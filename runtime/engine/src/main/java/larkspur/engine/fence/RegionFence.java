@@ -212,7 +212,7 @@ public final class RegionFence {
     private void install(Witness.Installation request, Duration pause, Runnable then) {
         int own = round;
         long sentNanos = loop.nanoTime();
-        region.witness().install(request, answer -> {
+        HedgedRequest.<Witness.InstallAnswer>send(loop, () -> own == round, to -> region.witness().install(request, to), answer -> {
             if (own != round) {
                 return;
             }
