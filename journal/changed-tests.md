@@ -1079,3 +1079,11 @@ A model tester who wrote none of them read the changes from ee38f6d1 to 11cc2ee0
 
 `verify`'s P6 is **looser** in one case, which seed 394010055894 met. A cancelled or rejected order whose wait may go from `passed` back to `closed`, because no pass of it got 202 and one recovery only found its note, may lose that pass's amendment with it.
 The manual states that edge. P35 still demands every amendment that got 202.
+### Two stale judges of the outside check
+
+The tester of this reading replaced these after their scenarios had failed.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| D14, `order.placed` | The event may lack its order's and its lines' metadata | The manual says that an erasure takes them from an event that is still on the nodes. The order must read erased, and its erasure must have been asked for before the broker stored the event, which the topic now stamps. Every other field must match as before. `test_feed.py` has the four cases |
+| `zones`, the lost zone | It had waited 60 s for a rebuild, with a `repair-after` of 8 s. It now demands that nothing is rebuilt for 16 s, and then lowers `repair-after` to 2 s until the nodes read `lost` | The manual says that a zone is awaited 60 times as long as a node. The rebuild, the return and their limits are the same, and the wait is a new demand |
