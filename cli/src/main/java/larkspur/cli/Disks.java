@@ -40,10 +40,10 @@ final class Disks {
                 .toList();
     }
 
-    /** As {@link #find}, but the node may be running, and a file may vanish under the search. */
+    /** Whether a file that matches is not empty. The node may be running, so a file may have just been created, or vanish under the search. */
     static boolean holds(Path folder, String glob) throws IOException {
         try {
-            return !find(folder, glob).isEmpty();
+            return find(folder, glob).stream().anyMatch(file -> file.toFile().length() > 0);
         } catch (UncheckedIOException _) {
             return false;
         }
