@@ -1081,7 +1081,7 @@ A model tester who wrote none of them read the changes from ee38f6d1 to 11cc2ee0
 The manual states that edge. P35 still demands every amendment that got 202.
 ### Two stale judges of the outside check
 
-The tester of this reading replaced these after their scenarios had failed.
+The tester of this reading replaced these after their scenarios had failed. Another model tester read both diffs, and accepted them.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
