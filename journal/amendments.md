@@ -56,6 +56,9 @@ These ran on three cores of a busy Intel Xeon server, with three nodes at first,
 | Every disk is lost in mid-load, and restored from a backup with `backup-wait` | 3,279 | 236 | 174 | 435 | Passes |
 | The same without `backup-wait` | 2,943, of which the restore lost 6 | 207 | 145 | 389 | Passes |
 
+At b942eda2 two more runs passed `verify`, on two busy cores. One was the same `chaos`, with 29,854 orders, 2,142 checkouts and 1,240 amendments. In the other, every node was killed and lost its disk in mid-load, and was restored without `backup-wait`.
+Of its 4,922 orders the restore lost 7, and recovery parked 45.
+
 `ShoppersIT` takes challenges, other cards, amendments and eight tabs through two kills, a split, a restore to before the split, and an erasure.
 
 ## What is left

@@ -51,3 +51,4 @@ Seed 10021749 showed that within twenty minutes. The keys' timelines and counts 
 ## Tests
 
 `RulingTest.nothingIsRejectedUnlessTheRecordsProveIt` has the records, and `CheckoutTest` plays them through restores.
+With no excuse for restores left in D24, `tests/outside/run --only waits --seed 2` held once, for 18,824 orders. That was before the wrong guess above was mended.
