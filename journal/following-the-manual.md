@@ -81,16 +81,28 @@ These were not run: systemd, adding or removing a machine, a bucket, Kafka, Stri
 An order's body, the pass of a wait and a node's options file were each rewritten as people and editors save them, in 48, 45 and 25 ways. None was misread.
 The 20, 14 and 3 that were refused each got a message with the field, the option or the place in the JSON. An empty body passes a wait without amending the order, since the body is optional.
 
-### One failure of the lane `manual`, whose cause is not proven
+### One failure of the lane `manual`
 
 On three shared cores, the lane once ended the sale with `FAIL: P19`: a capture "executed without a live booking". It was the README's order, which is placed just before `down`, so its calls were in the simulators' previous run. P16 held, so the order had its booking.
-The test deletes its folder, so the ledgers' own times could not be read.
+The test then deleted its folder, so the ledgers' own times could not be read.
 
 | Tried | Result |
 |---|---|
 | Ten rounds of `up`, an order, `down`, `up`, a load and `verify`, four of them with no pause before `down` | All passed. The booking came 19 to 47 ms before the capture |
 | A stall of 100 ms, put between the two readings with which payment's `SteadyClock` starts, in the first run only | The same line of P19, although the ledgers had the booking 25 ms before the capture |
 | 63 starts of a simulator, seven at a time on three cores | The largest such stall was 1.7 ms, which is too short |
+| 300 cold JVMs that only start the real `SteadyClock`, twelve at a time on three cores that other work shared, with no stall put in | It began 0.9 ms off in the median, 19 ms or more off in 30 of them, and 92 ms off at worst. The class `Micros` was loaded between its two readings |
+| 300 more in turn with those, of a `SteadyClock` that repeats its first readings until they are within 50 µs | It began 53 µs off at worst |
 
-So `verify` can give this false alarm: a stall at a simulator's start shifts its steady clock, and `Timeline` corrects calls from an earlier run by what it measured in the present one. That is the likely cause, but no stall that long was seen to happen by itself.
-Two changes are left to make. `SteadyClock` should repeat its first readings until they are close together, and the test should keep its folder when it fails.
+So a stall at a simulator's start shifted its steady clock, and `Timeline` corrects calls from an earlier run by what it measured in the present one. Such stalls happen by themselves, and are long enough.
+That this one did can't be proven without the ledgers, but the other explanations do not fit:
+
+| Explanation | Why not |
+|---|---|
+| The measured offset was wrong | A busy core widens a measurement's bounds and does not move them, and P19 allows for their width. That load knew both clocks to 0.74 ms at worst |
+| The capture really came first | The saga asks for a capture only on the warehouse's verdict `booked`. The simulator reads its clock before it gives that verdict |
+| `down` lost the booking, which was made again later | A simulator answers only after it has written the line |
+
+`SteadyClock` now takes the closest of up to 100 readings (`SteadyClockTest`), and `tests/manual/test` keeps its folder when it fails. No judge changed.
+
+The same false alarm remains if a wall clock is set between the starts of two simulators, in either run, and nothing measured the earlier run. A wider allowance for all calls from before the first measurement would hide real faults in them, so it is [an open bug](open-bugs.md#the-tools-for-testing).

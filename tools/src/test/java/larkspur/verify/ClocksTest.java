@@ -23,10 +23,12 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Run;
 import larkspur.platform.Buckets;
 import larkspur.simulators.v1.Call;
+import larkspur.testkit.KnownFailure;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.gather.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stories are told in true time, and then written down as machines with other clocks would have. */
 class ClocksTest {
@@ -43,6 +45,8 @@ class ClocksTest {
     private LongUnaryOperator warehouse = time -> time;
     /** How far the simulators' wall clocks have been set. */
     private LongUnaryOperator step = _ -> 0;
+
+    private long firstMeasuredMicros;
 
     @Test
     void oneMachine() throws IOException {
@@ -79,6 +83,24 @@ class ClocksTest {
         assertThat(broken(prompt())).isEmpty();
         assertThat(broken(Story.accepted().served(300).read(585, confirmed()).end(confirmed())))
                 .containsExactly(P15);
+    }
+
+    @Test
+    void callsFromBeforeTheFirstMeasurementAreJudgedAsStrictly() throws IOException {
+        firstMeasuredMicros = 2_000_000;
+        assertStrictAndFair();
+        assertThat(broken(happy().without("book").did(405, "book"))).contains(Promise.P19);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nobody measured the warehouse's earlier run, so it gets the offset of the next",
+            withExceptions = KnownFailure.class)
+    void aRestartOnAnotherClockBeforeTheFirstMeasurementBlamesNoCall() throws IOException {
+        firstMeasuredMicros = 2_000_000;
+        warehouse = time -> time < 1_000_000 ? time : time - 150_000;
+        List<Promise> broken = broken(happy());
+        KnownFailure.of(() -> assertThat(broken).doesNotContain(Promise.P19));
     }
 
     @Test
@@ -124,7 +146,7 @@ class ClocksTest {
         Path folder;
         try (HistoryWriter history = new HistoryWriter(dir, Run.getDefaultInstance())) {
             folder = history.folder();
-            IntStream.range(0, 5).mapToLong(turn -> turn * 200_000L).forEach(time -> {
+            IntStream.range(0, 5).mapToLong(turn -> firstMeasuredMicros + turn * 200_000L).forEach(time -> {
                 history.add(measured(PAYMENT, 0, time, time));
                 history.add(measured(PAYMENT, REGION, time, payment.applyAsLong(time)));
                 history.add(measured(WAREHOUSE, REGION, time, warehouse.applyAsLong(time)));
