@@ -146,11 +146,13 @@ class ClocksTest {
         Path folder;
         try (HistoryWriter history = new HistoryWriter(dir, Run.getDefaultInstance())) {
             folder = history.folder();
-            IntStream.range(0, 5).mapToLong(turn -> firstMeasuredMicros + turn * 200_000L).forEach(time -> {
-                history.add(measured(PAYMENT, 0, time, time));
-                history.add(measured(PAYMENT, REGION, time, payment.applyAsLong(time)));
-                history.add(measured(WAREHOUSE, REGION, time, warehouse.applyAsLong(time)));
-            });
+            IntStream.range(0, 5)
+                    .mapToLong(turn -> firstMeasuredMicros + turn * 200_000L)
+                    .forEach(time -> {
+                        history.add(measured(PAYMENT, 0, time, time));
+                        history.add(measured(PAYMENT, REGION, time, payment.applyAsLong(time)));
+                        history.add(measured(WAREHOUSE, REGION, time, warehouse.applyAsLong(time)));
+                    });
         }
         recorded(story);
         Timeline timeline = new Timeline(List.of(History.open(folder)), REGIONS, REGIONS);
