@@ -91,6 +91,14 @@ A fixed bound can't be right, since a node may lead one shard or twenty. So `Spa
 
 None counted toward the backlog. The heap fell to 66 to 83 MiB at the split, which writes out the recent rows.
 
+A later run, at b942eda2, filled one node of one core with `plain` orders that wait before payment, at 6,000 a second in four shards. It was meant to reach ten million, and was stopped at three for want of disk, before its split.
+
+| Waiting orders | In the backlog | Live heap | Files of rows |
+|---|---|---|---|
+| 994,117 | 0 | 50 MiB | 270 MiB |
+| 1,990,117 | 0 | 62 MiB | 560 MiB |
+| 2,986,117 | 0 | 48 MiB | 764 MiB |
+
 ## What the seeds found
 
 | Found | Cause |

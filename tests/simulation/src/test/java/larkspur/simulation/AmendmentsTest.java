@@ -15,6 +15,8 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.Units;
 import larkspur.simulators.v1.Call;
+import larkspur.testkit.KnownFailure;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +123,21 @@ class AmendmentsTest {
             assertThat(pass(shop, order, fewer().setShipTo(elsewhere())).getProblem())
                     .isEqualTo("wait_closed");
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An amendment reaches only the steps after its wait", withExceptions = KnownFailure.class)
+    void aLineThatWasDroppedBeforeItsReservationRejectsNothing() {
+        SeenOrder end = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = place(shop, waiting(shop, "shipping"));
+            assertThat(pass(shop, order, fewer()).getHttpStatus()).isEqualTo(202);
+            shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':0}");
+            shop.heal();
+            shop.idle(10);
+            return shop.read(order);
+        });
+        KnownFailure.of(() -> assertThat(end.getStatus()).isEqualTo("confirmed"));
     }
 
     @Test
