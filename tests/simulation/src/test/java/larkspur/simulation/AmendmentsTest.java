@@ -16,11 +16,11 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.Units;
 import larkspur.simulators.v1.Call;
 import larkspur.testkit.KnownFailure;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Passes that amend their orders, and orders that take what is in stock. Each script is also judged on every promise. */
 class AmendmentsTest {
