@@ -3,7 +3,7 @@
 import unittest
 
 from outside.judge.restores import without_the_forgotten
-from outside.record import Record, Restore, digest
+from outside.record import Record, Restore, Wait, digest
 
 from .story import call, entry, honest_record, read, view
 from .test_judge import judge
@@ -80,3 +80,11 @@ class AmendmentsTest(unittest.TestCase):
             record = amended_record(asked_at, shown, captured=3 if shown else 5)
             record.ledger[0].contents.update({"amount": 3} | record.intents[0].amendment)
             self.assertEqual(wrong, any("a call differs" in story for story in judge(record).stories["P19"]))
+
+    def test_an_amendment_is_too_early_only_before_its_wait_has_opened_and_then_changes_nothing(self) -> None:
+        for state, shown, story in (("ahead", False, ""), ("open", False, "had opened"), ("ahead", True, "refused")):
+            record = amended_record(asked_at=None, shown=shown, captured=3 if shown else 5)
+            record.calls.append(read(1.8, "good", waits=(Wait("grace", state),)))
+            record.calls.append(call("amend", 1.9, status=409, code="not_amendable", order="good", name="grace"))
+            stories = "".join(judge(record).stories["D25"])
+            self.assertEqual((bool(story), True), (bool(stories), story in stories))

@@ -27,7 +27,7 @@ DOCUMENTED = {
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
     "pass": {(202, None), (409, "wait_closed")},
-    "amend": {(202, None), (409, "wait_closed"), (409, "wait_passed"), (409, "no_shortage")},
+    "amend": {(202, None), (409, "wait_closed"), (409, "wait_passed"), (409, "no_shortage"), (409, "not_amendable")},
     "card": {(202, None), (409, "no_card_needed")},
     "late": {(409, "stale_token"), (409, "limit_reached")},
     "unentitled": {(403, "forbidden")},

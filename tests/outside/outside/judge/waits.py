@@ -15,7 +15,7 @@ BETWEEN = {
     "shipping": ("reserve", "book"),
     "confirm": ("book", "capture"),
 }
-REFUSALS = ("wait_closed", "wait_passed")
+REFUSALS = ("wait_closed", "wait_passed", "not_amendable")
 
 
 def _waiting(evidence: Evidence) -> Iterator[tuple[Order, dict[str, Any]]]:
