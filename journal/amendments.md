@@ -46,6 +46,16 @@ Dropped lines stay in calls with a quantity of 0. Leaving them out would shift t
 - At first the scope `pass:fraud` also let an analyst send the goods elsewhere. Staff now need `amend` too.
 - A generated Java client sent `[]` for lists that were never set, and an empty `adjustments` removes the tax. The description marks both lists `x-nullable`, and an empty `quantities` is refused.
 
+## An amendment that came early
+
+A wait may be passed before it opens, but intake starts only the steps after it. A model tester dropped a line while payment was down. The replay then held the original total and reserved that line, which had sold out, so the order was rejected for goods that it no longer had.
+
+| Option | Verdict |
+|---|---|
+| Have intake start stock too | An authorization or a reservation that is under way or parked would still be for the original |
+| Allow it while an earlier wait holds the order | That wait can end before the amendment has its note |
+| **Refuse new quantities and adjustments until the wait is open** | Built. No step before shipping uses the address, so a new one may still come early |
+
 ## On real processes
 
 These ran on three cores of a busy Intel Xeon server, with three nodes at first, and with `olist` at 40 orders a second. They say nothing about speed.

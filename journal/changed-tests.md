@@ -1087,3 +1087,14 @@ The tester of this reading replaced these after their scenarios had failed. Anot
 |---|---|---|
 | D14, `order.placed` | The event may lack its order's and its lines' metadata | The manual says that an erasure takes them from an event that is still on the nodes. The order must read erased, and its erasure must have been asked for before the broker stored the event, which the topic now stamps. Every other field must match as before. `test_feed.py` has the four cases |
 | `zones`, the lost zone | It had waited 60 s for a rebuild, with a `repair-after` of 8 s. It now demands that nothing is rebuilt for 16 s, and then lowers `repair-after` to 2 s until the nodes read `lost` | The manual says that a zone is awaited 60 times as long as a node. The rebuild, the return and their limits are the same, and the wait is a new demand |
+
+## An amendment that comes early
+
+The nodes now [refuse it](amendments.md#an-amendment-that-came-early), so the checkers must know that answer. P19 is unchanged.
+
+| Test | Change |
+|---|---|
+| `verify`, P35 | `not_amendable` has one more cause: the pass changes quantities or adjustments, and no answer of the order's last timeline had shown its wait open before the pass was sent |
+| The outside check | It expects that answer since a9f62c99, and D25 fails it if the wait had opened. D5 now also lets an amendment that was refused be asked for a token |
+| `load` | It counts `not_amendable` as a right answer, which P35 then judges |
+| `AmendmentsTest` | The amendment that overtakes a stock check is now a new address. The lost order's amendment waits until its wait is open |

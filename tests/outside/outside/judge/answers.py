@@ -189,7 +189,7 @@ def only_refused_keys_need_a_token(evidence: Evidence, verdicts: Verdicts) -> No
         placing = None if call.intent is None else evidence.intents[call.intent].key
         return call.customer, placing, call.order, call.refund_key, call.shipment
 
-    tries = (call for kind in ("place", "refund", "ship") for call in evidence.calls[kind])
+    tries = (call for kind in ("place", "refund", "ship", "amend") for call in evidence.calls[kind])
     refused = group((call for call in tries if call.status in (0, 409, 503)), key)
     for call in evidence.calls["challenged"]:
         needed = any(each.start < call.end and each.start != call.start for each in refused[key(call)])

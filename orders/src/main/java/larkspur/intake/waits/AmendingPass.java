@@ -100,7 +100,16 @@ public record AmendingPass(PassWait request) {
                         "is missing: the order has some, and Larkspur prices nothing. Send them as they are to be now, or [] for none");
             }
             return request.hasAmendment() ? refusalOfResult(order.state(), result(order, 0)) : Optional.empty();
-        });
+        }).or(() -> refusalAsTooEarly(wait));
+    }
+
+    /** An amendment reaches only the steps after its wait. Those before it would still hold and reserve the original, but use no address. */
+    private Optional<Reply.Builder> refusalAsTooEarly(Wait wait) {
+        return wait.getState() == Wait.State.AHEAD && (asked().getQuantitiesCount() > 0 || asked().hasAdjustments())
+                ? refuse(
+                        firstField(),
+                        "can't be changed yet, since the order has not reached this wait. Send the pass again once the wait is open")
+                : Optional.empty();
     }
 
     private static Optional<Reply.Builder> refusalOfQuantities(List<Integer> ordered, List<Integer> wanted, Wait wait) {

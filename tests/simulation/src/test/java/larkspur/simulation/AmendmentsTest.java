@@ -15,12 +15,10 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.load.v1.Units;
 import larkspur.simulators.v1.Call;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Passes that amend their orders, and orders that take what is in stock. Each script is also judged on every promise. */
 class AmendmentsTest {
@@ -71,14 +69,14 @@ class AmendmentsTest {
             place(shop, waiting(shop));
             shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':9}");
             shop.fail("hang check");
-            pass(shop, shop.ask(waiting(shop, "shipping")).getOrders(0), fewer());
+            pass(shop, shop.ask(waiting(shop, "shipping")).getOrders(0), AskedAmendment.newBuilder().setShipTo(elsewhere()));
             shop.idle(3);
             shop.heal();
             shop.awaitRest();
 
             assertThat(call(shop, "authorize"))
                     .extracting(Call::getAmount, Call::getAmended)
-                    .containsExactly(AMENDED_TOTAL, true);
+                    .containsExactly(PLACED_TOTAL, true);
         });
     }
 
@@ -126,18 +124,23 @@ class AmendmentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An amendment reaches only the steps after its wait", withExceptions = KnownFailure.class)
-    void aLineThatWasDroppedBeforeItsReservationRejectsNothing() {
-        SeenOrder end = Shop.outcome(SMALL, Plant.NONE, shop -> {
+    void noLineIsDroppedUntilItsWaitIsOpenSinceEarlierStepsWouldMissThat() {
+        run(shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = place(shop, waiting(shop, "shipping"));
-            assertThat(pass(shop, order, fewer()).getHttpStatus()).isEqualTo(202);
-            shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':0}");
+            SeenOrder moved = place(shop, waiting(shop, "shipping"));
+
+            assertThat(pass(shop, order, fewer()).getProblem()).isEqualTo("not_amendable");
+            assertThat(shop.read(order).getTotal()).isEqualTo(PLACED_TOTAL);
+            assertThat(pass(shop, moved, AskedAmendment.newBuilder().setShipTo(elsewhere())).getHttpStatus())
+                    .isEqualTo(202);
+
             shop.heal();
             shop.idle(10);
-            return shop.read(order);
+            assertThat(pass(shop, order, fewer()).getHttpStatus()).isEqualTo(202);
+            shop.awaitRest();
+            assertThat(call(shop, "capture").getAmount()).isEqualTo(AMENDED_TOTAL);
         });
-        KnownFailure.of(() -> assertThat(end.getStatus()).isEqualTo("confirmed"));
     }
 
     @Test
@@ -261,6 +264,7 @@ class AmendmentsTest {
             shop.fail("refuse capture");
             Exchange placing = shop.ask(waiting(shop, "shipping"));
             SeenOrder order = placing.getOrders(0);
+            shop.idle(1);
             pass(shop, order, fewer());
             shop.idle(1);
 

@@ -63,7 +63,7 @@ final class Amendments {
         }
         Amendments amendments = new Amendments(order, origin);
         findings.count(P35, amendments.requests.size());
-        amendments.wrongAnswer(terms).or(amendments::wrongRefusal).ifPresent(flaw -> findings.flag(P35, order, flaw));
+        amendments.wrongAnswer(terms).or(() -> amendments.wrongRefusal(terms)).ifPresent(flaw -> findings.flag(P35, order, flaw));
     }
 
     /** The contents that a call may be for. Each has every amendment that had to come before the call's step. */
@@ -151,15 +151,32 @@ final class Amendments {
     }
 
     /** A shortage has limits of its own, which {@link Stock} judges. */
-    private Optional<String> wrongRefusal() {
+    private Optional<String> wrongRefusal(Terms terms) {
         return requests.stream()
                 .filter(request -> request.getProblem().equals("not_amendable")
                         && !request.getRead().getPass().equals(OrderJson.SHORTAGE))
+                .filter(request -> !mayBeTooEarly(request, terms))
                 .filter(request -> results.stream()
                         .allMatch(result ->
                                 result.passes().contains(request.getRead()) || fits(request.getRead(), result)))
                 .findFirst()
                 .map(request -> Words.of(request) + " to amend it was refused for no reason");
+    }
+
+    /** Goods and prices change only once the wait is open. It is known to be only if no recovery has followed the answer that showed it so. */
+    private boolean mayBeTooEarly(Exchange request, Terms terms) {
+        AskedAmendment asked = request.getRead().getAmendment();
+        long lastTimeline = order.sightings().stream()
+                .mapToLong(seen -> Recoveries.timelineIn(seen.order()))
+                .max()
+                .orElse(0);
+        return (asked.getQuantitiesCount() > 0 || asked.getReplacesAdjustments())
+                && order.sightings().stream()
+                        .filter(seen -> terms.before(seen.answeredMicros(), request.getSentMicros())
+                                && Recoveries.timelineIn(seen.order()) == lastTimeline)
+                        .flatMap(seen -> seen.order().getWaitsList().stream())
+                        .noneMatch(wait -> wait.getName().equals(request.getRead().getPass())
+                                && wait.getState().equals("open"));
     }
 
     private boolean shows(SeenOrder seen, Result result) {
