@@ -91,16 +91,20 @@ public record AmendingPass(PassWait request) {
                 .map(Line::getQuantity)
                 .toList();
         List<Integer> wanted = asked().getQuantitiesCount() == 0 ? ordered : asked().getQuantitiesList();
-        return refusalOfQuantities(ordered, wanted, wait).or(() -> {
-            if (!wanted.equals(ordered)
-                    && !asked().hasAdjustments()
-                    && !Bytes.decode(Basket.parser(), encoded).getAdjustments().isEmpty()) {
-                return refuse(
-                        ADJUSTMENTS,
-                        "is missing: the order has some, and Larkspur prices nothing. Send them as they are to be now, or [] for none");
-            }
-            return request.hasAmendment() ? refusalOfResult(order.state(), result(order, 0)) : Optional.empty();
-        }).or(() -> refusalAsTooEarly(wait));
+        return refusalOfQuantities(ordered, wanted, wait)
+                .or(() -> {
+                    if (!wanted.equals(ordered)
+                            && !asked().hasAdjustments()
+                            && !Bytes.decode(Basket.parser(), encoded)
+                                    .getAdjustments()
+                                    .isEmpty()) {
+                        return refuse(
+                                ADJUSTMENTS,
+                                "is missing: the order has some, and Larkspur prices nothing. Send them as they are to be now, or [] for none");
+                    }
+                    return request.hasAmendment() ? refusalOfResult(order.state(), result(order, 0)) : Optional.empty();
+                })
+                .or(() -> refusalAsTooEarly(wait));
     }
 
     /** An amendment reaches only the steps after its wait. Those before it would still hold and reserve the original, but use no address. */

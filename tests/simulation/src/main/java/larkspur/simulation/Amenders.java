@@ -116,7 +116,8 @@ final class Amenders {
     private void send(Exchange.Builder request, int triesLeft) {
         later(() -> clients.shop(request, answer -> {
             // It may only have come before its wait was open.
-            boolean decided = answer.getHttpStatus() == 202 || (answer.getHttpStatus() == 409 && !answer.getProblem().equals("not_amendable"));
+            boolean decided = answer.getHttpStatus() == 202
+                    || (answer.getHttpStatus() == 409 && !answer.getProblem().equals("not_amendable"));
             if (triesLeft > 1 && (!decided || dice.chance(0.3))) {
                 send(request, triesLeft - 1);
             }

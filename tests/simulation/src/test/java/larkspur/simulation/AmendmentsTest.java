@@ -69,7 +69,10 @@ class AmendmentsTest {
             place(shop, waiting(shop));
             shop.world.providers.put(WAREHOUSE, "stock/CUP", "{'units':9}");
             shop.fail("hang check");
-            pass(shop, shop.ask(waiting(shop, "shipping")).getOrders(0), AskedAmendment.newBuilder().setShipTo(elsewhere()));
+            pass(
+                    shop,
+                    shop.ask(waiting(shop, "shipping")).getOrders(0),
+                    AskedAmendment.newBuilder().setShipTo(elsewhere()));
             shop.idle(3);
             shop.heal();
             shop.awaitRest();
@@ -132,7 +135,8 @@ class AmendmentsTest {
 
             assertThat(pass(shop, order, fewer()).getProblem()).isEqualTo("not_amendable");
             assertThat(shop.read(order).getTotal()).isEqualTo(PLACED_TOTAL);
-            assertThat(pass(shop, moved, AskedAmendment.newBuilder().setShipTo(elsewhere())).getHttpStatus())
+            assertThat(pass(shop, moved, AskedAmendment.newBuilder().setShipTo(elsewhere()))
+                            .getHttpStatus())
                     .isEqualTo(202);
 
             shop.heal();

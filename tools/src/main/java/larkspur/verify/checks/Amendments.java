@@ -63,7 +63,10 @@ final class Amendments {
         }
         Amendments amendments = new Amendments(order, origin);
         findings.count(P35, amendments.requests.size());
-        amendments.wrongAnswer(terms).or(() -> amendments.wrongRefusal(terms)).ifPresent(flaw -> findings.flag(P35, order, flaw));
+        amendments
+                .wrongAnswer(terms)
+                .or(() -> amendments.wrongRefusal(terms))
+                .ifPresent(flaw -> findings.flag(P35, order, flaw));
     }
 
     /** The contents that a call may be for. Each has every amendment that had to come before the call's step. */
@@ -175,8 +178,9 @@ final class Amendments {
                         .filter(seen -> terms.before(seen.answeredMicros(), request.getSentMicros())
                                 && Recoveries.timelineIn(seen.order()) == lastTimeline)
                         .flatMap(seen -> seen.order().getWaitsList().stream())
-                        .noneMatch(wait -> wait.getName().equals(request.getRead().getPass())
-                                && wait.getState().equals("open"));
+                        .noneMatch(
+                                wait -> wait.getName().equals(request.getRead().getPass())
+                                        && wait.getState().equals("open"));
     }
 
     private boolean shows(SeenOrder seen, Result result) {
