@@ -63,6 +63,7 @@ class SteppingClockTest {
                         payment,
                         "authorize",
                         "\"amount\":1,\"currency\":\"USD\",\"payment_token\":\"t\",\"skus\":[\"A\"]");
+                call(payment, "resume", "\"of\":\"0\"");
                 call(warehouse, "reserve", "\"lines\":[{\"sku\":\"A\",\"quantity\":1}]");
             }
             calls.addAll(ledger(payment));
@@ -71,7 +72,7 @@ class SteppingClockTest {
 
         CustomerEvidence evidence = new Timeline(History.all(dir.resolve("histories")), 1, 1)
                 .evidence("alice", exchanges, List.of(), calls);
-        assertThat(evidence.orders()).hasSize(8);
+        assertThat(evidence.orders()).hasSize(12);
         for (OrderEvidence order : evidence.orders()) {
             Exchange request = evidence.exchanges().get(Integer.parseInt(order.id()));
             long slack =

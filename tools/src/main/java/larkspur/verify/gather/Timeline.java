@@ -29,7 +29,7 @@ public final class Timeline {
     /** Runs are numbered from 1 in the order of their histories, and this is the verification's own. */
     static final int AUDIT = 0;
 
-    private static final Set<String> PAYMENT_OPERATIONS = Set.of("authorize", "capture", "void", "refund");
+    private static final Set<String> PAYMENT_OPERATIONS = Set.of("authorize", "resume", "capture", "void", "refund");
 
     private record Region(ClockOffset.Provider provider, int number) {}
 
