@@ -1,8 +1,62 @@
-# The closing checks of 0.5.0
+# The closing checks
+
+## Release 0.6.0
+
+A model tester who wrote none of the code ran these on a shared machine. No check found a lost order, a second effect or a wrong answer.
+
+### Every run of the outside check
+
+Its 21 scenarios outside [the market](../tests/outside/README.md#the-market) ran with seed 1, two at a time on ten cores. They and one run of the models kept those cores 55 to 80% busy.
+During about half of the runs, builds and tests took the rest at idle priority. The disk was shared. The 27 runs made 4.6 million requests and 930,000 orders.
+
+| Build | Held | Failed |
+|---|---|---|
+| caba8b5b | `crashes`, `partitions`, `providers`, `outage`, `lending`, `poison`, `elastic`, `twins`, `replaced`, `restore`, `rollback`, `backup`, `holds`, `waits`, `smoke` | `feed` (D10, D11, D14), `archive` (D11), `five-nodes` (D11), `split` (D8, D11), `zones` (D1, D8, P13), `resharding` (D13) |
+| 51e097e6, with the fix b3ee2912 and the two new judges | `feed`, `archive`, `five-nodes`, `split`, `zones` | `resharding` (D13) |
+
+So 20 of the 21 held in their last run, but no single build ran them all. The first row's 15 did not run again after the fix, or after the later changes to recovery.
+
+### What failed
+
+| Row | Cause | What was done |
+|---|---|---|
+| D11 in four scenarios, and D10 in `feed` | After a kill of all nodes, [one lost request kept a shard closed for 10 s more](bugs/bug-cold-start-waits-for-a-lost-request.md), into the next fault | **Fixed.** Such a kill had stalled a shard for over 16 s in four of 13 cases, and afterwards for 10.0 to 11.6 s in all six |
+| D13 in `resharding` | While four shards split on three nodes, the accepts' p99 was 390 ms, and 276 ms in the second run. The limit is 250. The slow accepts came in two bursts of about half a second, one for the first fork and one for the other three, and reached shards that did not split. [A fork's syncs](splits-side-by-side.md) are the likely cause, which was not measured | **Missed** |
+| D8 in `split` | A wiped node took 14 of its 16 groups back, and the last two after a pause of 10.6 s. The limit is 10 s. The guess is again `NodeLoads.isSlower` | **Missed** once. It held in the second run, but nothing was done about it |
+| D14 in `feed` | The judge did not allow that an erasure takes the metadata of an event that is still on the nodes | [The judge was replaced](changed-tests.md#two-stale-judges-of-the-outside-check) |
+| `zones` | The script waited for a lost zone to be rebuilt after `repair-after`, which is no longer the promise, and then stopped early | [The script was replaced](changed-tests.md#two-stale-judges-of-the-outside-check) |
+
+### Chaos
+
+Each run has 25 faults at 150 orders a second, mostly on three shared cores.
+
+| Workload and seed | Build | Outcome |
+|---|---|---|
+| `flash`, 484306 | The second above | **Failed** at its fourth fault, by a race of its own. It killed a node whose first row file was still empty, and found nothing to damage. 7228e0e2 fixes that |
+| `flash`, 484306 | 46ff3c97 | Stopped by the tester at its third fault, for lack of memory |
+| `olist`, 747097 | The second above | **Failed** P34 for 2 of 115,434 orders, by a mistake of `verify`. Every other promise that it judged held |
+
+Those two orders seemed to be reserved before their challenges had passed. In the ledgers each `resume` was answered 2 ms before its reservation arrived. But `verify` did not count `resume` among payment's operations, and moved its time by the warehouse's offset, which was 3.9 ms.
+That is fixed, and `SteppingClockTest` fails without the fix. Judging the kept data again proved nothing: with restarted simulators the clocks were known less well, and it passed with and without the fix.
+
+### The models
+
+All 156 checks of `tests/models/check.sh` ended as they should, at 11cc2ee0: 29 hold, and the others fail without one part of their rule. It ran as two processes, one up to `membership` and one from `stand-in` on, in 58 minutes.
+
+### The 17 finds in 0.5.0
+
+They ran once at 46ff3c97, without their controls, and 15 passed as they are.
+
+| Case | The original | What ran in its place |
+|---|---|---|
+| N1, goods that leave unpaid | No verdict, since 52b1ed55 has deleted its rig | The same script passes with the rig from before that commit |
+| N7, a week's indexes in memory | No verdict, since its tool no longer compiles against the storage | Nothing yet |
+
+## Release 0.5.0
 
 Unless a line says otherwise they ran at bf8f0def, which is before the last five fixes, and on a shared machine.
 
-## The outside check
+### The outside check
 
 All 20 scenarios ran with seed 1, on 15 cores that were about 85% busy, and 14 held. No promise about lost orders or money broke.
 
@@ -14,7 +68,7 @@ All 20 scenarios ran with seed 1, on 15 cores that were about 85% busy, and 14 h
 | D13 | `elastic`, `resharding` | The accept p99 was 286 and 436 ms, and the limit is 250 |
 | D14 | `feed` | 24 orders failed. The five that were printed are erased, and the one that was read lacks its metadata in `order.placed`. The manual allows that, and the judge does not yet |
 
-## Seeds
+### Seeds
 
 102,000 seeds from 9307000 ran on successive builds, from bf8f0def to 575dc52a. Of those, 48 failed for a split that did not happen. Of the first 26, 25 were [the judge's mistake](bugs/judge-counts-a-twins-split.md), and all pass now.
 Of the others only [9345936](bugs/seed-wipes-the-only-cluster-id.md) has been traced.
@@ -26,7 +80,7 @@ Of the others only [9345936](bugs/seed-wipes-the-only-cluster-id.md) has been tr
 | Another failure of P15 (Status is honest) | 9334357 |
 | The cluster does not come to rest | 9345936, 9384199 |
 
-## The rest
+### The rest
 
 - [The earlier finds](closing-finds.md) ran whole.
 - A model tester who wrote none of the code checked [a recorded load against the promises](../experiments/finds/promises/REPORT.md).
