@@ -1098,3 +1098,7 @@ The nodes now [refuse it](amendments.md#an-amendment-that-came-early), so the ch
 | The outside check | It expects that answer since a9f62c99, and D25 fails it if the wait had opened. D5 now also lets an amendment that was refused be asked for a token |
 | `load` | It counts `not_amendable` as a right answer, which P35 then judges |
 | `AmendmentsTest` | The amendment that overtakes a stock check is now a new address. The lost order's amendment waits until its wait is open |
+## Equal baskets without an answer
+
+`verify` traces an order that no 202 named to a key by its card, or by its basket if it never reached payment. It took the orders in any order, so a sold-out one could take the key of an earlier, equal basket. The order that had that key's card was then called a second one, under P17 and P18.
+[The largest sale](fleets-of-0.6.0.md#whole-machines-in-three-zones) showed this for resellers with many equal baskets in doubt. Orders with a card now choose first. Each order still needs an unanswered key of its own, with its contents. `LegalOdditiesTest` has the case, and gives the same two messages without the change.

@@ -74,6 +74,17 @@ class LegalOdditiesTest {
                                 .timeout(20)
                                 .served(100)
                                 .end(confirmed())),
+                holds(
+                        "equal baskets, both unanswered, and the later one's order never reached its card",
+                        new Story()
+                                .timeout(0)
+                                .served(100)
+                                .next("k2", "o2")
+                                .asking(place -> place.setPaymentToken("other"))
+                                .timeout(1_000)
+                                .got(1_100, "check", "out_of_stock")
+                                .end(rejected("out_of_stock").setId("o2").setAcceptedMicros(1_005_000))
+                                .end(confirmed())),
                 holds("reads that overlap", happy().read(150, authorized()).read(155, pending())),
                 holds("reads that fail", happy().readFails(50, 503).readFails(70, 0)),
                 holds("a status that trails the ledger", happy().read(350, pending())),
