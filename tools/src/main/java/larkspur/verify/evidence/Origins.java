@@ -35,7 +35,8 @@ final class Origins {
     static Map<String, Origin> trace(Collection<Intent> intents, List<OrderEvidence> orders) {
         Origins origins = new Origins(intents);
         origins.takeAccepted();
-        // A card names one intent, while a customer's baskets can be equal. So an order without a card must not choose first.
+        // A card names one intent, while a customer's baskets can be equal. So an order without a card must not choose
+        // first.
         origins.match(orders, (order, request) -> hasCard(order, request) && isSame(order, request), true);
         origins.match(orders, Origins::isSame, true);
         origins.match(orders, Origins::isSame, false);
