@@ -1102,3 +1102,10 @@ The nodes now [refuse it](amendments.md#an-amendment-that-came-early), so the ch
 
 `verify` traces an order that no 202 named to a key by its card, or by its basket if it never reached payment. It took the orders in any order, so a sold-out one could take the key of an earlier, equal basket. The order that had that key's card was then called a second one, under P17 and P18.
 [The largest sale](fleets-of-0.6.0.md#whole-machines-in-three-zones) showed this for resellers with many equal baskets in doubt. Orders with a card now choose first. Each order still needs an unanswered key of its own, with its contents. `LegalOdditiesTest` has the case, and gives the same two messages without the change.
+
+Another model tester read this change, and **accepted** it. The new pass demands all that the old one did and the card besides, and a key still takes only one order. So a run passes only if each order has an unanswered key of its own that fits it.
+An older gap stays: a second order that never reached payment passes if its customer has another unanswered key with an equal basket and no order. No record could tell those two apart.
+
+## A resume's clock
+
+`verify` now moves a `resume` by payment's clock, where it took the warehouse's. No limit changed, and `SteppingClockTest` gained a resume. [The closing checks](closing-checks.md#chaos) tell how it showed. Nobody else has read this change.

@@ -34,6 +34,7 @@ Each run has 25 faults at 150 orders a second, mostly on three shared cores.
 |---|---|---|
 | `flash`, 484306 | The second above | **Failed** at its fourth fault, by a race of its own. It killed a node whose first row file was still empty, and found nothing to damage. 7228e0e2 fixes that |
 | `flash`, 484306 | 46ff3c97 | Stopped by the tester at its third fault, for lack of memory |
+| `flash`, 484306 | 46ff3c97 | **Passed**, with 98,210 orders |
 | `olist`, 747097 | The second above | **Failed** P34 for 2 of 115,434 orders, by a mistake of `verify`. Every other promise that it judged held |
 
 Those two orders seemed to be reserved before their challenges had passed. In the ledgers each `resume` was answered 2 ms before its reservation arrived. But `verify` did not count `resume` among payment's operations, and moved its time by the warehouse's offset, which was 3.9 ms.
@@ -50,7 +51,7 @@ They ran once at 46ff3c97, without their controls, and 15 passed as they are.
 | Case | The original | What ran in its place |
 |---|---|---|
 | N1, goods that leave unpaid | No verdict, since 52b1ed55 has deleted its rig | The same script passes with the rig from before that commit |
-| N7, a week's indexes in memory | No verdict, since its tool no longer compiles against the storage | Nothing yet |
+| N7, a week's indexes in memory | No verdict, since its tool no longer compiles against the storage | A copy passes, with 1,302 MiB against the same limit of 3,072. It writes 22.5 million orders in the files of 0.5.0 with `bench/aged`, and links them 20 times, where the original linked 45 million ten times. The simulators had to be started, since a node is no longer ready without an adapter |
 
 ## Release 0.5.0
 
