@@ -99,6 +99,46 @@ A later run, at b942eda2, filled one node of one core with `plain` orders that w
 | 1,990,117 | 0 | 62 MiB | 560 MiB |
 | 2,986,117 | 0 | 48 MiB | 764 MiB |
 
+### Ten million waiting orders
+
+One run at 6b2cbb43 reached ten million. It had one node on one core, with no replication, backup or archive, and four shards. The simulators and the clients had two other cores. The machine's cores and disk were shared with other work.
+
+`larkspur load` reads each open order again before it ends, and so took nearly four minutes for a million. A throwaway script took its place, and drove the cluster with the functions of `bench/spikes/waits`.
+It kept one order in flight on each of 512 connections. Each order had two lines, a UUIDv7 key, one of 40 million customers, and a wait of 30 days before payment. The script counted the 202s, and sent an order again under its key after a 503 `overloaded`, which happened 126,713 times. No other answer came.
+It paused at each row of the table, for `/v1/cluster`, `VmRSS`, the total of `jcmd GC.class_histogram`, and `du`. Without the pauses, the fill took 740 s.
+
+| Orders that got 202 | Counted as `waiting` | In the backlog | Live heap | Resident memory | Files of rows | Orders a second since the row above |
+|---|---|---|---|---|---|---|
+| 0, while the node warmed up | 0 | 0 | 42 MiB | 1,743 MiB | 0 | |
+| 1,000,000 | 1,000,000 | 0 | 76 MiB | 1,803 MiB | 222 MiB | 12,000 |
+| 2,000,000 | 2,000,000 | 0 | 79 MiB | 1,815 MiB | 510 MiB | 15,600 |
+| 4,000,000 | 4,000,000 | 0 | 76 MiB | 1,839 MiB | 1,126 MiB | 15,500 |
+| 6,000,000 | 6,000,000 | 0 | 78 MiB | 1,847 MiB | 1,629 MiB | 14,200 |
+| 8,000,000 | 8,000,000 | 0 | 85 MiB | 1,867 MiB | 2,328 MiB | 13,200 |
+| 10,000,000 | 10,000,000 | 0 | 87 MiB | 1,884 MiB | 2,876 MiB | 11,800 |
+| After the split and its sale | 10,000,000 | 0 | 47 MiB | 1,986 MiB | 3,098 MiB | |
+| After two kills and 2,000 passes | 9,998,000 | 0 | 31 MiB | 2,045 MiB | 3,542 MiB | |
+
+The log took another 1,025 MiB throughout. The backlog limit was five million, and refused nothing. Most of the resident memory is the heap of 1,536 MiB, which has that size from the start.
+
+| Step | Result |
+|---|---|
+| Splitting 4 shards into 8, at second 40 of 100 s of `flash` at 500 orders a second | 3.8 s, as with a million. All 50,000 orders were accepted and settled |
+| That sale's accept p99 | 17 ms in the median second before the split, and 19 ms after it. **At the split two seconds were over 50 ms, the worst at 430 ms.** Four of the sale's first six seconds were too, at up to 138 ms. The worst minute had 78 ms |
+| The count, asked for five times a second in that sale | 10,000,000 in 542 of 544 answers. The other two came during the split, named the new shards as unanswered, and gave no count |
+| `kill -9` and a start | The count was back after 11.5 s, and `/readyz` answered after 16.3 s |
+| The same, with the node's files dropped from the page cache by `posix_fadvise` | 9.4 s and 14.1 s. Both kills came after the split had written out the recent rows, so there was little log to replay |
+| Passing 1,000 orders after each start, one at a time, spread evenly over the fill | All got 202, and were confirmed and charged. The count fell by exactly 1,000 each time. A pass took 148 and 159 ms in the median, with the simulators as `flash` had left them |
+| Reading every 2,000th order after each start | All 5,000 had their lines, total, address and `until`, and those not passed were still waiting and uncharged |
+| `verify --accepted-from` the end of the fill | Passed for the sale's orders and the 2,000 passed ones. The fill left no history, so it judged no other order and no wait |
+
+So the orders filled no backlog and blocked no split. The guess that they cost only disk was wrong in two ways:
+
+- **The cache of the files' indexes grows with them.** It held 91 MiB at ten million, 173 MiB after the split, and 129 MiB after the second start. It is outside the heap, and [has a limit](../docs/storage.md#memory), which this run did not reach.
+- **Each seal writes its shard's waiting orders again,** since it merges all files up to its cut, and only finished orders and keys leave them. A seal of 5 to 18 MiB took 25 to 45 s after the split, and one left a new file of 241 MiB beside it.
+  Merges get a sixth of a core, so they fell behind the fill, and were still sealing twelve minutes after it. In the 313 s after the second start they took 53 s of CPU and wrote 2.8 GiB. The node was 22 to 31% busy in every pause from two million on, where earlier runs had 2 to 14%.
+  That may also be why the fill slowed. At the normal load a shard has a cut about once an hour, so by arithmetic all waiting rows are written about once an hour.
+
 ## What the seeds found
 
 | Found | Cause |
@@ -114,7 +154,8 @@ The request that made a pass now gets 202 in that case, and a second run, of 19,
 
 ## What is left
 
-- Ten million waiting orders, three replicas, and rows that have left the page cache have not been measured. A timeout reads its order on the loop.
+- Millions of waiting orders have not been measured with three replicas, and nor have timeouts whose rows have left the page cache. A timeout reads its order on the loop.
+- Each seal writes all of a shard's waiting orders again. Sealing those that have waited for long would end that.
 - With an archive, each sweep reads the waiting orders again. What that costs is not measured, and nor is a restore of millions.
 - The pace looks at the loop's time and not at the disk's, so it does not slow down when syncs do.
 - A renewal that is declined rejects the order. It could open the wait `payment` for another card.
