@@ -1109,3 +1109,18 @@ An older gap stays: a second order that never reached payment passes if its cust
 ## A resume's clock
 
 `verify` now moves a `resume` by payment's clock, where it took the warehouse's. No limit changed, and `SteppingClockTest` gained a resume. [The closing checks](closing-checks.md#chaos) tell how it showed. Nobody else has read this change.
+
+## The last reading of 0.6.0
+
+A model tester who wrote none of them read these changes beside the manual. It ran no planted bug against them, and found none that hides a known one.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `verify`, P6: a late pass that amends | Accepted, with a caveat | The order must have been called off and recovered twice, and no pass of that wait may have got 202. P6 then skips every amendment of that order, not just that wait's. P35 still demands each one that got 202, and allows only contents that passes can have led to. So what can go unseen is the loss of a second amendment that was shown but never got 202 |
+| `verify`, P35: an amendment that comes early | Accepted, with a caveat | A refusal of an address alone still fails, and so does one after the wait was shown open. But the excuse needs no proof that the wait was still ahead. So a wrong refusal passes if nobody had read the order while its wait was open, or if a recovery came later. A refused pass must still change nothing |
+| `load` counts `not_amendable` as a right answer | Accepted | The manual lists it, and P35 judges each one |
+| The simulation's `Amenders` repeat after `not_amendable` | Accepted | It is what the manual tells a storefront to do. Every answer is still in the history, and a repeat that succeeds meets the fence of the refusal |
+| The outside check, D25: `not_amendable` | Accepted, with a caveat | It fails the refusal once the wait was seen in any state but `ahead`, and fails an order that shows a refused amendment. Its amenders don't read before they ask, so the first rule seldom has a sighting to go by |
+| The outside check, D5: a refused amendment may be asked for a token | Accepted, with a caveat | The manual states it, and the nodes fence such a refusal. The judge's key has no wait's name or contents, so any 409 or undecided try of that order's amendment excuses the challenge. That costs a storefront one more try at most |
+| `verify`, P1 and P14: an order that is still waiting | Accepted | Only an open wait whose `until` lies after the audit's request excuses it |
+| The simulation's `Closing`, in c068c71a and ec4bff0b | Accepted, with the caveat of the closing reading | It has not changed since that reading. The letter must say that it has no card, and the card must have been sent between a copy and its restore |
