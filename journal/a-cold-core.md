@@ -95,7 +95,8 @@ With TLS, a backup and an archive, an order leaves about 60 KB of garbage agains
 
 ## Against PostgreSQL and Kafka
 
-[The manual](../docs/performance.md#cpu-compared-with-postgresql-and-kafka) has the one round of this tree, which was verified and still had the lower thresholds. It is worse than the three of commit edaf9b77, which had no dispatch.
+This tree had one round of `bench/compare --warm 35 --window 20`, shortly before b514216b, which was verified and still had the lower thresholds. It settled 18,900 a second at 134 µs and an accept p99 of 6.8 s, against 28,000 at 95 µs.
+At 6,250 it cost 179 µs against 281, with a p99 of 23 ms against 62. That is worse than the three of commit edaf9b77, which had no dispatch.
 Those settled 21,100 to 27,500 a second at 69 to 92 µs, against 23,100 to 36,400 at 78 to 125 µs. At 6,250 they cost 119 to 172 µs, against 257 to 346.
 The tool then stopped its climb at 1.9 cores, and now goes on into overload, where an order costs more. The two causes have not been told apart.
 
