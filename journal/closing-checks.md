@@ -6,7 +6,7 @@ A model tester who wrote none of the code ran these on a shared machine. No chec
 
 ### Every run of the outside check
 
-Its 21 scenarios outside [the market](../tests/outside/README.md#the-market) ran with seed 1, two at a time on ten cores. They and one run of the models kept those cores 55 to 80% busy.
+Its 21 scenarios outside those of the market ran with seed 1, two at a time on ten cores. They and one run of the models kept those cores 55 to 80% busy.
 During about half of the runs, builds and tests took the rest at idle priority. The disk was shared. The 27 runs made 4.6 million requests and 930,000 orders.
 
 | Build | Held | Failed |

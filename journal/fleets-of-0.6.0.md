@@ -53,7 +53,15 @@ Four more things went wrong:
 - **One region of the simulated warehouse fell behind again,** and its six shards had orders pending for eleven minutes.
 - **The cluster doubled its shards for one that looked hot,** after the load had ended. [That is mended](leads-by-load.md#splitting-a-hot-shard).
 
-After the load I turned the backup off, so that the store had room for `verify`'s reads. VERDICT
+After the load I turned the backup off, so that the store had room for `verify`'s reads. Those still took half an hour, since most lists needed the archive.
+
+### Ten second orders that were none
+
+Nine of `verify`'s twelve parts passed. The other three reported ten keys in all that had each made two orders. That would be the worst fault that the system can have, so the machines were kept until it was settled.
+
+In the two cases that I read, the customer had sent an equal basket under another key about five minutes later, and neither key had got an answer. The second order was accepted while a try of that other key was under way, and was sold out before it reached payment.
+`verify` knows such an order only by its basket, and had given it the earlier key. A small test with that story gave the same two messages. With [the tracing mended](changed-tests.md#equal-baskets-without-an-answer), which another model tester read, the three parts ran again and passed.
+The merged verdict holds for 103,809,001 orders, of which 787,064 were found by reading after an unknown outcome. An order does not show its key, so for those orders the tracing is an inference from cards and baskets.
 
 ## A week of orders in 4 GiB
 

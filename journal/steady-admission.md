@@ -40,7 +40,7 @@ Letting it grow whenever the loop did not lag made it swing against the brake in
 ## A longer queue while few are refused
 
 The nodes still accepted less than release 0.5.0 near their capacity. We guessed that the brake shed too early, and that its short queue made small batches. **For a steady overload that guess was wrong.**
-Four clusters of three nodes ran side by side, on half cores, with [switches](../experiments/brakes/switches.patch) for each variant and without `verify`. Each cell has two runs, and only variants in the same group shared their rounds.
+Four clusters of three nodes ran side by side, on half cores, with switches (`experiments/brakes/switches.patch`) for each variant and without `verify`. Each cell has two runs, and only variants in the same group shared their rounds.
 All but the first two have a reserve of 6,000 orders, which by itself is worth up to 900 a second in the first column.
 
 | Variant | Accepted a second, of 11,000 | Of 14,000 | In doubt, also at 26,000 |
