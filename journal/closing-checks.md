@@ -2,7 +2,7 @@
 
 ## Release 0.6.0
 
-A model tester who wrote none of the code ran these on a shared machine. No check found a lost order, a second effect or a wrong answer.
+A model tester who wrote none of the code ran these on a shared machine. No check found a lost order or a second effect. The seeds and the independent check of the promises found wrong answers, and [some are open](open-bugs.md).
 
 ### Every run of the outside check
 
@@ -52,6 +52,17 @@ They ran once at 46ff3c97, without their controls, and 15 passed as they are.
 |---|---|---|
 | N1, goods that leave unpaid | No verdict, since 52b1ed55 has deleted its rig | The same script passes with the rig from before that commit |
 | N7, a week's indexes in memory | No verdict, since its tool no longer compiles against the storage | A copy passes, with 1,302 MiB against the same limit of 3,072. It writes 22.5 million orders in the files of 0.5.0 with `bench/aged`, and links them 20 times, where the original linked 45 million ten times. The simulators had to be started, since a node is no longer ready without an adapter |
+
+### Seeds
+
+100,400 new seeds ran on successive builds from c089c999 on: 95,000 plain ones and 5,400 with the billions that add features, with offsets from 10000000 to 10100399. Only the last 12,800 ran on the release's rules, and one of those failed. So **20,000 in a row have not passed on the release.**
+
+| Failures | Cause |
+|---|---|
+| 16 | They ran on builds that had a new mistake in recovery, which was mended within half an hour. They pass since |
+| 4 | Two older bugs, now fixed: a fork that hung beside a stand-in, and a second restore that let waiting orders go on |
+| 5 | The simulated operator or a judge, which were [changed](changed-tests.md) |
+| 5 | [Still open](open-bugs.md): 10058034, 10082801, 10086073, 10096606 and 1082010072011 |
 
 ## Release 0.5.0
 
