@@ -118,6 +118,8 @@ It paused at each row of the table, for `/v1/cluster`, `VmRSS`, the total of `jc
 | 10,000,000 | 10,000,000 | 0 | 87 MiB | 1,884 MiB | 2,876 MiB | 11,800 |
 | After the split and its sale | 10,000,000 | 0 | 47 MiB | 1,986 MiB | 3,098 MiB | |
 | After two kills and 2,000 passes | 9,998,000 | 0 | 31 MiB | 2,045 MiB | 3,542 MiB | |
+| Once the merges had ended | 9,998,000 | 0 | 31 MiB | 2,086 MiB | 2,347 MiB | |
+| Just after 300,000 more, and a third kill | 10,298,000 | 0 | 154 MiB | 1,789 MiB | 2,462 MiB | |
 
 The log took another 1,025 MiB throughout. The backlog limit was five million, and refused nothing. Most of the resident memory is the heap of 1,536 MiB, which has that size from the start.
 
@@ -130,13 +132,15 @@ The log took another 1,025 MiB throughout. The backlog limit was five million, a
 | The same, with the node's files dropped from the page cache by `posix_fadvise` | 9.4 s and 14.1 s. Both kills came after the split had written out the recent rows, so there was little log to replay |
 | Passing 1,000 orders after each start, one at a time, spread evenly over the fill | All got 202, and were confirmed and charged. The count fell by exactly 1,000 each time. A pass took 148 and 159 ms in the median, with the simulators as `flash` had left them |
 | Reading every 2,000th order after each start | All 5,000 had their lines, total, address and `until`, and those not passed were still waiting and uncharged |
+| Paging through all of `/v1/waits`, 100 at a time | 9,998,000 entries, all different, in 456 s. That equals the count |
+| A third `kill -9`, halfway through 300,000 more orders, with 512 in flight | Ready after 13.7 s. The script sent the 512 again under their keys, and the count rose by exactly 300,000. In the next half minute the cold node took only 1,100 to 4,900 orders a second |
 | `verify --accepted-from` the end of the fill | Passed for the sale's orders and the 2,000 passed ones. The fill left no history, so it judged no other order and no wait |
 
 So the orders filled no backlog and blocked no split. The guess that they cost only disk was wrong in two ways:
 
 - **The cache of the files' indexes grows with them.** It held 91 MiB at ten million, 173 MiB after the split, and 129 MiB after the second start. It is outside the heap, and [has a limit](../docs/storage.md#memory), which this run did not reach.
 - **Each seal writes its shard's waiting orders again,** since it merges all files up to its cut, and only finished orders and keys leave them. A seal of 5 to 18 MiB took 25 to 45 s after the split, and one left a new file of 241 MiB beside it.
-  Merges get a sixth of a core, so they fell behind the fill, and were still sealing twelve minutes after it. In the 313 s after the second start they took 53 s of CPU and wrote 2.8 GiB. The node was 22 to 31% busy in every pause from two million on, where earlier runs had 2 to 14%.
+  Merges get a sixth of a core, so they fell behind the fill, and the last seal ended 14 minutes after it. In the 313 s after the second start they took 53 s of CPU and wrote 2.8 GiB. The node was 22 to 31% busy in every pause from two million on, and 3% once the merges had ended.
   That may also be why the fill slowed. At the normal load a shard has a cut about once an hour, so by arithmetic all waiting rows are written about once an hour.
 
 ## What the seeds found
