@@ -1124,3 +1124,11 @@ A model tester who wrote none of them read these changes beside the manual. It r
 | The outside check, D5: a refused amendment may be asked for a token | Accepted, with a caveat | The manual states it, and the nodes fence such a refusal. The judge's key has no wait's name or contents, so any 409 or undecided try of that order's amendment excuses the challenge. That costs a storefront one more try at most |
 | `verify`, P1 and P14: an order that is still waiting | Accepted | Only an open wait whose `until` lies after the audit's request excuses it |
 | The simulation's `Closing`, in c068c71a and ec4bff0b | Accepted, with the caveat of the closing reading | It has not changed since that reading. The letter must say that it has no card, and the card must have been sent between a copy and its restore |
+## The outside check, for the market
+
+The tester of [the promises](promises-of-0.6.0.md#false-alarms) changed these older rules after the readings above. Nobody else has read these changes yet.
+
+| Rule | Change | What it still demands |
+|---|---|---|
+| P19 | A first hold or a reservation may be for the amended order | The amendment was asked for before that call, and the order ends amended |
+| D25, D33 | An amendment may get `not_amendable` | Its wait had not been seen open, and nothing changes |
