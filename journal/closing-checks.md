@@ -7,14 +7,15 @@ A model tester who wrote none of the code ran these on a shared machine. No chec
 ### Every run of the outside check
 
 Its 21 scenarios outside those of the market ran with seed 1, two at a time on ten cores. They and one run of the models kept those cores 55 to 80% busy.
-During about half of the runs, builds and tests took the rest at idle priority. The disk was shared. The 27 runs made 4.6 million requests and 930,000 orders.
+During about half of the runs, builds and tests took the rest at idle priority. The disk was shared. The 27 runs of the first two rows made 4.6 million requests and 930,000 orders.
 
 | Build | Held | Failed |
 |---|---|---|
 | caba8b5b | `crashes`, `partitions`, `providers`, `outage`, `lending`, `poison`, `elastic`, `twins`, `replaced`, `restore`, `rollback`, `backup`, `holds`, `waits`, `smoke` | `feed` (D10, D11, D14), `archive` (D11), `five-nodes` (D11), `split` (D8, D11), `zones` (D1, D8, P13), `resharding` (D13) |
 | 51e097e6, with the fix b3ee2912 and the two new judges | `feed`, `archive`, `five-nodes`, `split`, `zones` | `resharding` (D13) |
+| 09dec948, on three or four cores each | `restore`, `backup`, `archive`, `waits` | None |
 
-So 20 of the 21 held in their last run, but no single build ran them all. The first row's 15 did not run again after the fix, or after the later changes to recovery.
+So 20 of the 21 held in their last run, but no single build ran them all. Twelve of the first row's 15 did not run again after the fix. The last row's four ran again since recovery and the archive had changed.
 
 ### What failed
 
@@ -28,7 +29,7 @@ So 20 of the 21 held in their last run, but no single build ran them all. The fi
 
 ### Chaos
 
-Each run has 25 faults at 150 orders a second, mostly on three shared cores.
+Each run has 24 or 25 faults at 150 orders a second, mostly on three shared cores.
 
 | Workload and seed | Build | Outcome |
 |---|---|---|
@@ -36,6 +37,7 @@ Each run has 25 faults at 150 orders a second, mostly on three shared cores.
 | `flash`, 484306 | 46ff3c97 | Stopped by the tester at its third fault, for lack of memory |
 | `flash`, 484306 | 46ff3c97 | **Passed**, with 98,210 orders |
 | `olist`, 747097 | The second above | **Failed** P34 for 2 of 115,434 orders, by a mistake of `verify`. Every other promise that it judged held |
+| `olist`, 747097 | 2940e14b, which mends that | **Passed**, with 109,379 orders |
 
 Those two orders seemed to be reserved before their challenges had passed. In the ledgers each `resume` was answered 2 ms before its reservation arrived. But `verify` did not count `resume` among payment's operations, and moved its time by the warehouse's offset, which was 3.9 ms.
 That is fixed, and `SteppingClockTest` fails without the fix. Judging the kept data again proved nothing: with restarted simulators the clocks were known less well, and it passed with and without the fix.
