@@ -17,11 +17,13 @@ During about half of the runs, builds and tests took the rest at idle priority. 
 
 So 20 of the 21 held in their last run, but no single build ran them all. Twelve of the first row's 15 did not run again after the fix. The last row's four ran again since recovery and the archive had changed.
 
+**The release lacks the fix b3ee2912,** so the runs of this section that had it, and the last seeds, were of slightly other code.
+
 ### What failed
 
 | Row | Cause | What was done |
 |---|---|---|
-| D11 in four scenarios, and D10 in `feed` | After a kill of all nodes, [one lost request kept a shard closed for 10 s more](bugs/bug-cold-start-waits-for-a-lost-request.md), into the next fault | **Fixed.** Such a kill had stalled a shard for over 16 s in four of 13 cases, and afterwards for 9.6 to 13.3 s in all eight |
+| D11 in four scenarios, and D10 in `feed` | After a kill of all nodes, [one lost request kept a shard closed for 10 s more](bugs/bug-cold-start-waits-for-a-lost-request.md), into the next fault | **Open.** The fix was taken back, since a test of full disks failed with it. So the release is likely to miss these rows again. Such a kill had stalled a shard for over 16 s in four of 13 cases, and afterwards for 9.6 to 13.3 s in all eight |
 | D13 in `resharding` | While four shards split on three nodes, the accepts' p99 was 390 ms, and 276 ms in the second run. The limit is 250. The slow accepts came in two bursts of about half a second, one for the first fork and one for the other three, and reached shards that did not split. [A fork's syncs](splits-side-by-side.md) are the likely cause, which was not measured | **Missed** |
 | D8 in `split` | A wiped node took 14 of its 16 groups back, and the last two after a pause of 10.6 s. The limit is 10 s. The guess is again `NodeLoads.isSlower` | **Missed** once. It held in the second run, but nothing was done about it |
 | D14 in `feed` | The judge did not allow that an erasure takes the metadata of an event that is still on the nodes | [The judge was replaced](changed-tests.md#two-stale-judges-of-the-outside-check) |

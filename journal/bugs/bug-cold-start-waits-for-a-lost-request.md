@@ -22,3 +22,8 @@ The ledgers don't record these requests, so the cause was inferred from the 10 s
 | **Send the request once more after a second, and take the first answer** | Chosen. A slow adapter's answer still counts. A request could already arrive twice, or late, after a timeout, so no rule of the models changes |
 
 An adapter that hangs now gets two such requests from a shard in each call timeout, where it got one. If both are lost, the shard waits as before.
+
+## Why the fix was taken back
+
+With the fix, `FullDiskTest.aRepairLeavesNoDiskShortAndGoesOnOnceThereIsRoom` failed in all three of its cases: after a repair, node 2 had less room than its reserve. The fix touches nothing of disks, so it probably only shifts that run's timing, and a repair can leave a disk just short.
+That was not traced, and the test was left as it is. So the release lacks the fix, which is in `experiments/unfinished/resend-a-lost-request-for-a-fence.patch` with its test. Both faults are [open](../open-bugs.md).
