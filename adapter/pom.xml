@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>adapter</artifactId>
   <description>The reference adapter: the providers' API on PostgreSQL, and payment's calls to Stripe</description>

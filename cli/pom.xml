@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>cli</artifactId>
   <description>The larkspur command, the demo shop, and the tests of the whole</description>

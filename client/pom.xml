@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>client</artifactId>
   <description>The Java client for storefronts: follows the routing map, retries, and waits for changes</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>server</artifactId>
   <description>One node: its HTTP API, provider clients, archive, backup, feed, pages and wiring</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tools</artifactId>
   <description>The providers' simulators, the load, and the checkers of histories and adapters</description>

@@ -1,5 +1,5 @@
 # One image for the nodes, the Stripe adapter and the operator's commands. Build it in the folder of an unpacked release:
-#   docker build -f deploy/container/Dockerfile -t larkspur:0.6.0 .
+#   docker build -f deploy/container/Dockerfile -t larkspur:0.7.0 .
 FROM eclipse-temurin:25-jdk
 
 # A pod reads its machine's zone with these.

@@ -17,6 +17,8 @@ import larkspur.platform.v1.Release;
 final class Upgrade {
     static final Release EARLIER = Releases.of("0.5.0", 5, 5);
 
+    private static final String NEWEST = Integer.toString(Releases.CURRENT.getNewestVersion());
+
     private final World world;
     private final Dice dice;
 
@@ -40,7 +42,7 @@ final class Upgrade {
                     .execute(() -> fleet.node(node)
                             .cluster()
                             .settingsAccess()
-                            .change(Map.of("cluster_version", "6"), SettingsAccess.Requester.UNNAMED, result -> {
+                            .change(Map.of("cluster_version", NEWEST), SettingsAccess.Requester.UNNAMED, result -> {
                                 if (result instanceof Topology.Done) {
                                     world.story.tell("the cluster version is raised");
                                     world.story.count("cluster versions raised", 1);
