@@ -46,6 +46,9 @@ final class Forker {
     private final Siblings siblings;
     private final Map<GroupId, Replica> waitingParents = new HashMap<>();
     private final Set<GroupId> committedChildren = new HashSet<>();
+    /** The parents of the children that are being opened, and that were born before those replicas started. */
+    private final Map<GroupId, Replica> openingLate = new HashMap<>();
+
     private Consumer<GroupId> onCommitted = _ -> {};
 
     Forker(Host host, Siblings siblings) {
@@ -75,10 +78,14 @@ final class Forker {
         }
         if (!siblings.exists(child) && Memberships.includes(fork.getMembers(), host.machine.node())) {
             boolean isFirst = atFork && host.log.group(child.toString()).lastIndex() == 0;
+            boolean sawBirth = parent.gate().openedBefore(entry);
+            if (!sawBirth) {
+                openingLate.put(child, parent);
+            }
             open(
                     new Group(child, firstAssignment(parent.group(), fork), host.machine.node()),
                     isFirst ? rows : null,
-                    parent.gate().openedBefore(entry));
+                    sawBirth);
         }
         if (!atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry)) {
             committedChildren.add(child);
@@ -86,6 +93,18 @@ final class Forker {
         }
         waitingParents.put(child, parent);
         return false;
+    }
+
+    /** Whether only this fork can give the node its replica of the child, and has yet to. */
+    boolean lacksChild(Replica parent, Fork fork) {
+        GroupId child = new GroupId(parent.group().id().name(), fork.getShard());
+        return !siblings.isPlaced(child)
+                && !siblings.exists(child)
+                && Memberships.includes(fork.getMembers(), host.machine.node());
+    }
+
+    boolean isOpeningLateChildOf(Replica parent) {
+        return openingLate.containsValue(parent);
     }
 
     /** See {@link Stores#hasForkCommitted}. */
@@ -117,6 +136,7 @@ final class Forker {
                                 && source != null
                                 && Epochs.latest(host.log, child.name(), child.self()) == Epochs.NONE);
             }
+            openingLate.remove(child.id());
             siblings.release(child.id());
         });
     }

@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.api.Topology;
+import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.NodeRecord;
+import larkspur.platform.Loop;
+import larkspur.platform.Network;
+import larkspur.replication.GroupId;
+import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.Tap;
 import org.junit.jupiter.api.Test;
 
 /** A storm takes one disk at a time, and the next as soon as the promises allow. */
@@ -38,6 +45,50 @@ class LostDisksTest {
         fleet.retire(0);
         shop.idle(30);
         assertThat(disks.take(1)).isTrue();
+    }
+
+    /** An operator replaces the next disk once the last node is ready. Seed 10086073 lost two of a new shard's three copies so. */
+    @Test
+    void anEmptiedNodeIsNotReadyBeforeItHasAShardThatTheMapLacks() {
+        GroupId child = new GroupId("orders", 1);
+        AtomicBoolean keptOutOfTheMap = new AtomicBoolean();
+        Plant unreported = new Plant() {
+            @Override
+            public Network network(int node, Network network, Loop loop) {
+                return new Tap(
+                        network,
+                        (_, _, message) -> keptOutOfTheMap.get()
+                                        && message instanceof DirectoryMessage known
+                                        && known.hasHeartbeat()
+                                ? known.toBuilder()
+                                        .setHeartbeat(
+                                                known.getHeartbeat().toBuilder().clearReports())
+                                        .build()
+                                : message);
+            }
+        };
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 40), unreported, shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.place(3);
+            shop.idle(3);
+            keptOutOfTheMap.set(true);
+            shop.askForShards(2);
+            shop.world.simulation.runUntil(
+                    () -> fleet.cluster().stores(1).hasForkCommitted(child), Duration.ofMinutes(1));
+            shop.idle(1);
+
+            fleet.cluster().kill(1);
+            fleet.rebuild(1);
+            fleet.cluster().delaySyncs(1, Duration.ofMillis(50));
+            shop.world.simulation.runUntil(
+                    () -> !fleet.replicas(1).isEmpty() && fleet.isReady(1), Duration.ofMinutes(1));
+
+            assertThat(fleet.newestMap().shardMap().count()).isEqualTo(1);
+            assertThat(fleet.replicas(1)).extracting(Stores.ReplicaStatus::id).contains(child);
+            fleet.cluster().delaySyncs(1, Duration.ZERO);
+            keptOutOfTheMap.set(false);
+            shop.awaitShards(2);
+        });
     }
 
     /** The node that is left can't know that the other two did not go on without it. Seed 9730687 ended so. */
