@@ -355,10 +355,18 @@ final class SnapshotFetcher {
         }
 
         private void waitForRoom(String reason) {
+            withdraw();
             host.spares.deleteAll(() -> {});
             LOG.warn("The snapshot of {} is put off, and will be tried again: {}", replica.name(), reason);
             fetched.clear();
             host.snapshotWorker.run(() -> disk.delete(folder), () -> putAside(REST_FOR_ROOM_PULSES));
+        }
+
+        /** Until its lease ends, the source would keep files that merges replace, and stretch its log. It may be as short of room as this node. */
+        private void withdraw() {
+            Envelope.Builder request = requestForRound();
+            request.getSnapshotRequestBuilder().setWithdrawn(true);
+            replica.send(source, request);
         }
 
         private void putAside(int restPulses) {

@@ -82,6 +82,13 @@ final class SnapshotSender {
         Round round = request.getRound();
         Reader reader = new Reader(replica, node);
         Export export = exports.get(reader);
+        if (request.getWithdrawn()) {
+            if (export != null && !export.busy && export.round.equals(round)) {
+                exports.remove(reader);
+                deleteFiles(reader);
+            }
+            return;
+        }
         Rows rows = replica.rows();
         replica.checkpointer().demand(request.getLeastIndex());
         if (rows != null && (export == null || (!export.busy && supersedes(round, export.round)))) {
