@@ -1,18 +1,20 @@
 package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import larkspur.backup.Restore;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore to a time, after the nodes' clocks were wrong by an hour. Payment's clock is always right. */
 class OutvotedClockTest {
@@ -35,6 +37,10 @@ class OutvotedClockTest {
     /** How many of five orders from before that time, and of five from 35 s after it, the restore has taken from the backup. */
     private record Kept(long earlier, long later) {}
 
+    private record Placed(List<Exchange> earlier, Restore.Choice choice, List<Exchange> later) {}
+
+    private final List<Long> doubts = new CopyOnWriteArrayList<>();
+
     @ParameterizedTest
     @EnumSource
     void twoRightClocksOutvoteTheNodes(Wrong wrong) {
@@ -47,36 +53,67 @@ class OutvotedClockTest {
         assertThat(restored(Warehouse.UNDATED, wrong)).isEqualTo(AS_ASKED);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"BEHIND_AT_THE_END", "AHEAD_SINCE_A_STEP"})
+    void oneRightClockOutlastsAStepOfTheOtherTwo(Wrong wrong) {
+        assertThat(restored(Warehouse.SHARED, wrong)).isEqualTo(AS_ASKED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BEHIND_SINCE_THE_START", "AHEAD_SINCE_THE_START"})
+    void oneClockAgainstAnotherIsRefused(Wrong wrong) {
+        play(Warehouse.UNDATED, wrong, (shop, sale) -> {
+            return assertThatThrownBy(() -> shop.world.backups.fromStore(sale.choice()))
+                    .hasMessageContaining("no provider confirmed its node's clock");
+        });
+    }
+
+    /** The files are those that a wrong clock at payment alone would leave, so no search could serve both. */
     @Test
-    @ExpectedToFail(value = "The last segment seems early enough", withExceptions = KnownFailure.class)
-    void noLaterOrderIsTakenThoughTwoClocksStepBackAfterThatTime() {
-        demandAsAsked(restored(Warehouse.SHARED, Wrong.BEHIND_AT_THE_END), new Kept(5, 5));
+    void twoClocksThatWereAlwaysBehindAreFollowedWithAWarning() {
+        assertThat(restored(Warehouse.SHARED, Wrong.BEHIND_SINCE_THE_START)).isEqualTo(new Kept(5, 5));
+        assertThat(doubts).anyMatch(millis -> millis > 35_000);
     }
 
     @Test
-    @ExpectedToFail(value = "The segments since the step seem too late", withExceptions = KnownFailure.class)
-    void noEarlierOrderIsLeftOutThoughTwoClocksAreAhead() {
-        demandAsAsked(restored(Warehouse.SHARED, Wrong.AHEAD_SINCE_A_STEP), new Kept(0, 0));
+    void twoClocksThatWereAlwaysAheadAreFollowedWithAWarning() {
+        assertThat(restored(Warehouse.SHARED, Wrong.AHEAD_SINCE_THE_START)).isEqualTo(new Kept(0, 0));
+        assertThat(doubts).anyMatch(millis -> millis < -35_000);
     }
 
     @Test
-    @ExpectedToFail(value = "An answer without a date confirms the node's clock", withExceptions = KnownFailure.class)
-    void noLaterOrderIsTakenThoughNodesStartBehindBesideAnUndatedAdapter() {
-        demandAsAsked(restored(Warehouse.UNDATED, Wrong.BEHIND_SINCE_THE_START), new Kept(5, 5));
+    void rightClocksCauseNoWarning() {
+        BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
+            BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            shop.sell(3);
+            Restore.Choice choice = now(shop);
+            shop.world.fleet.restartAll();
+            shop.idle(20);
+            List<Exchange> later = shop.place(5);
+            shop.idle(5);
+            BackupTest.restore(shop, choice);
+            return later;
+        });
+        assertThat(doubts).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "An answer without a date confirms the node's clock", withExceptions = KnownFailure.class)
-    void noEarlierOrderIsLeftOutThoughNodesStartAheadBesideAnUndatedAdapter() {
-        demandAsAsked(restored(Warehouse.UNDATED, Wrong.AHEAD_SINCE_THE_START), new Kept(0, 0));
+    private Restore.Choice now(Shop shop) {
+        return new Restore.Choice(
+                Optional.empty(),
+                shop.world.story.now().toEpochMilli(),
+                Restore.DamageHandler.REFUSE,
+                Optional.empty(),
+                doubts::add);
     }
 
-    private static void demandAsAsked(Kept kept, Kept byTheWrongClock) {
-        assertThat(kept).isIn(AS_ASKED, byTheWrongClock);
-        KnownFailure.of(() -> assertThat(kept).isEqualTo(AS_ASKED));
+    private Kept restored(Warehouse warehouse, Wrong wrong) {
+        return play(warehouse, wrong, (shop, sale) -> {
+            BackupTest.restore(shop, sale.choice());
+            return new Kept(countWhole(shop, sale.earlier()), countWhole(shop, sale.later()));
+        });
     }
 
-    private static Kept restored(Warehouse warehouse, Wrong wrong) {
+    private <T> T play(Warehouse warehouse, Wrong wrong, BiFunction<Shop, Placed, T> then) {
         return BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
             if (warehouse == Warehouse.SHARED) {
                 shop.world.providers.letWarehouseEchoClocks();
@@ -93,7 +130,7 @@ class OutvotedClockTest {
             shop.idle(40);
             List<Exchange> earlier = shop.place(5);
             shop.idle(5);
-            Restore.Choice choice = BackupTest.before(shop, Restore.DamageHandler.REFUSE);
+            Restore.Choice choice = now(shop);
             shop.idle(35);
             if (wrong == Wrong.BEHIND_AT_THE_END) {
                 stepClocks(shop, -1);
@@ -101,9 +138,7 @@ class OutvotedClockTest {
             List<Exchange> later = shop.place(5);
             shop.idle(5);
 
-            BackupTest.restore(shop, choice);
-
-            return new Kept(countWhole(shop, earlier), countWhole(shop, later));
+            return then.apply(shop, new Placed(earlier, choice, later));
         });
     }
 
