@@ -1,12 +1,15 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.events.OrderRef;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
@@ -104,6 +107,33 @@ class SilentWitnessTest {
                         .isEqualTo(202);
             }
             shop.heal();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/fences", "/v1/fence"})
+    void aColdStartDoesNotWaitOutTheCallTimeoutForALostRequest(String path) {
+        AtomicBoolean losesOne = new AtomicBoolean();
+        Plant lossy = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> {
+                    String text = URLDecoder.decode(request.query(), UTF_8) + new String(request.body(), UTF_8);
+                    if (request.path().equals(path) && text.contains("/s0/") && losesOne.getAndSet(false)) {
+                        loop.schedule(timeout, () -> then.accept(new HttpClient.InDoubt("timed out")));
+                    } else {
+                        client.send(request, timeout, then);
+                    }
+                };
+            }
+        };
+        Shop.run(Shop.small(BUDGET, Duration.ofSeconds(30), 4), lossy, shop -> {
+            SeenOrder order = shop.placeHeldUpBy();
+
+            shop.cutPower(() -> losesOne.set(true));
+
+            assertThat(losesOne).isFalse();
+            assertThat(readAndList(shop, order)).containsOnly(200);
         });
     }
 

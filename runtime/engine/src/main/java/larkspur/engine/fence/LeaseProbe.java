@@ -74,20 +74,21 @@ final class LeaseProbe {
             return;
         }
         long runOutThrough = leases.runOutThrough();
-        region.witness().fences(caller, answer -> {
-            if (stopped) {
-                return;
-            }
-            switch (answer) {
-                case Witness.Failed(String cause) -> fail(cause);
-                case Witness.Fences found ->
-                    judge(
-                            found.fences().stream()
-                                    .filter(each -> each.caller().equals(caller))
-                                    .findAny(),
-                            runOutThrough);
-            }
-        });
+        HedgedRequest.<Witness.FencesAnswer>send(
+                loop, () -> !stopped, to -> region.witness().fences(caller, to), answer -> {
+                    if (stopped) {
+                        return;
+                    }
+                    switch (answer) {
+                        case Witness.Failed(String cause) -> fail(cause);
+                        case Witness.Fences found ->
+                            judge(
+                                    found.fences().stream()
+                                            .filter(each -> each.caller().equals(caller))
+                                            .findAny(),
+                                    runOutThrough);
+                    }
+                });
     }
 
     private void judge(Optional<Witness.CallerFence> found, long runOutThrough) {

@@ -212,24 +212,25 @@ public final class RegionFence {
     private void install(Witness.Installation request, Duration pause, Runnable then) {
         int own = round;
         long sentNanos = loop.nanoTime();
-        region.witness().install(request, answer -> {
-            if (own != round) {
-                return;
-            }
-            switch (answer) {
-                case Witness.Installed _ -> then.run();
-                case Witness.Refused(Optional<Fence> current, Optional<Position> highest) -> {
-                    if (group.claimIfLeftByRecovery(region, current, highest)) {
-                        ask();
-                    } else if (isLoss(current)) {
-                        retry(new Failure(sentNanos, region.name() + " has lost this shard's fence"), pause);
-                    } else {
-                        group.close(conflict(current));
+        HedgedRequest.<Witness.InstallAnswer>send(
+                loop, () -> own == round, to -> region.witness().install(request, to), answer -> {
+                    if (own != round) {
+                        return;
                     }
-                }
-                case Witness.Failed(String error) -> retry(new Failure(sentNanos, error), pause);
-            }
-        });
+                    switch (answer) {
+                        case Witness.Installed _ -> then.run();
+                        case Witness.Refused(Optional<Fence> current, Optional<Position> highest) -> {
+                            if (group.claimIfLeftByRecovery(region, current, highest)) {
+                                ask();
+                            } else if (isLoss(current)) {
+                                retry(new Failure(sentNanos, region.name() + " has lost this shard's fence"), pause);
+                            } else {
+                                group.close(conflict(current));
+                            }
+                        }
+                        case Witness.Failed(String error) -> retry(new Failure(sentNanos, error), pause);
+                    }
+                });
     }
 
     private void retry(Failure failure, Duration pause) {
