@@ -19,6 +19,7 @@ import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
 import larkspur.intake.changes.Refunds;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
@@ -30,7 +31,6 @@ import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
-import larkspur.intake.waits.Amendments;
 import larkspur.platform.Durations;
 
 /** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
@@ -145,9 +145,7 @@ final class OrderJson {
     private void order(Order order) {
         fetched = prefetch(order);
         basket.read(
-                order.hasAmendment()
-                        ? Amendments.appliedTo(order.getBasket(), order.getAmendment())
-                        : order.getBasket());
+                order.hasAmendment() ? Baskets.amended(order.getBasket(), order.getAmendment()) : order.getBasket());
         json.raw(ID).string(order.getId());
         json.raw(CUSTOMER).string(order.getCustomer());
         json.raw(VERSION).number(order.getVersion());

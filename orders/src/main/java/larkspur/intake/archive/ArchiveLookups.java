@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.recovery.Versions;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Lookup;

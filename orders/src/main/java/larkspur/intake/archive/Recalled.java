@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.keys.KeySearches;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.requests.OrderChange;
 import larkspur.intake.storefront.OrderSearches;
@@ -92,7 +93,7 @@ public final class Recalled {
         if (found.isEmpty()) {
             // A key's order exists, so its absence is the archive's fault.
             return (request.hasPlace()
-                            ? Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE)
+                            ? Refusals.of(Refusal.ARCHIVE_UNAVAILABLE)
                             : Storefront.absent(reply.getMayBeLost()))
                     .build();
         }

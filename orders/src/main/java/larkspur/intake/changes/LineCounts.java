@@ -7,8 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.waits.Amendments;
@@ -38,11 +38,11 @@ public final class LineCounts {
         for (LineUnits units : asked) {
             int line = units.getLine();
             if (line >= basket.lines()) {
-                return Optional.of(Storefront.refuse(Refusal.NO_SUCH_LINE).setRefusedEntry(line));
+                return Optional.of(Refusals.of(Refusal.NO_SUCH_LINE).setRefusedEntry(line));
             }
             long left = basket.quantity(line) - taken.getOrDefault(line, 0L);
             if (units.getQuantity() > left) {
-                return Optional.of(Storefront.refuse(Refusal.TOO_MANY_UNITS)
+                return Optional.of(Refusals.of(Refusal.TOO_MANY_UNITS)
                         .setRefusedEntry(line)
                         .setUnitsLeft(Math.max(0, left)));
             }

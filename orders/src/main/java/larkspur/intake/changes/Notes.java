@@ -4,6 +4,7 @@ import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.Noted;
 import larkspur.events.v1.Note;
+import larkspur.intake.orders.PendingChanges;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.waits.Passes;
 import larkspur.intake.waits.Timeouts;

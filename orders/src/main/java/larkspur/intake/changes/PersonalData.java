@@ -3,10 +3,9 @@ package larkspur.intake.changes;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
-import larkspur.events.v1.Basket;
-import larkspur.events.v1.Line;
 import larkspur.events.v1.Refund;
 import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Withholding;
@@ -59,7 +58,7 @@ public final class PersonalData {
             return encoded;
         }
         OrderRow.Builder erased = row.toBuilder()
-                .setBasket(removedFrom(row.getBasket()))
+                .setBasket(Baskets.withoutPersonalData(row.getBasket()))
                 .clearRefunds()
                 .addAllRefunds(removedFrom(row.getRefundsList()))
                 .setErased(true)
@@ -67,18 +66,6 @@ public final class PersonalData {
         return (row.hasWaits() ? erased.setWaits(Waits.withoutNotes(row.getWaits())) : erased)
                 .build()
                 .toByteString();
-    }
-
-    public static ByteString removedFrom(ByteString basket) {
-        Basket.Builder rest = Bytes.decode(Basket.parser(), basket).toBuilder()
-                .clearShipTo()
-                .clearMetadata()
-                .clearPrivateMetadata();
-        rest.getLinesBuilderList().forEach(Line.Builder::clearMetadata);
-        if (rest.hasCheckout()) {
-            rest.getCheckoutBuilder().clearReturnUrl();
-        }
-        return rest.build().toByteString();
     }
 
     public static List<Refund> removedFrom(List<Refund> refunds) {

@@ -12,12 +12,14 @@ import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.RefundLists;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
@@ -47,19 +49,20 @@ public final class Refunds {
 
     private Refunds() {}
 
-    public static Reply.Builder answer(StoredOrder order, Request whole) {
+    public static Reply.Builder answer(StoredOrder order, KeyedTry attempt) {
+        Request whole = attempt.request();
         RefundOrder request = whole.getRefund();
         String id = RefundKeys.idOf(order.ref(), request.getKey());
-        return find(order.state().refunds, id)
+        return RefundLists.find(order.state().refunds, id)
                 .map(earlier -> repeat(order, earlier, request).setRepeated(!whole.getWished()))
-                .orElseGet(() -> wish(order.tx(), order, id, whole));
+                .orElseGet(() -> wish(order.tx(), order, id, attempt));
     }
 
     /** An open refund is left as it is, since the news of its payment may be on its way. The caller asks again. */
     public static Reply.Builder returned(StoredOrder order, String id) {
-        Refund refund = find(order.state().refunds, id).orElse(null);
+        Refund refund = RefundLists.find(order.state().refunds, id).orElse(null);
         if (refund == null) {
-            return Storefront.refuse(Refusal.NOT_FOUND);
+            return Refusals.of(Refusal.NOT_FOUND);
         }
         if (refund.getStatus() == Refund.Status.REFUNDED) {
             refund = put(
@@ -80,7 +83,7 @@ public final class Refunds {
         Refund refund = put(order, settledNow(order.tx(), news.refund()));
         if (!refund.getParkedKey().isEmpty()) {
             DeadLetters.file(order, Step.PAYMENT, Reason.PROCESSING_ERROR, news.error(), false);
-        } else if (isOpen(refund)) {
+        } else if (RefundLists.isOpen(refund)) {
             ask(order, refund);
         }
     }
@@ -101,57 +104,39 @@ public final class Refunds {
      */
     public static void recover(StoredOrder order, List<Refund> atProvider) {
         for (Refund found : atProvider) {
-            if (find(order.state().refunds, found.getId())
-                    .map(stored -> isOpen(stored) || found.getStatus() == Refund.Status.FAILED)
+            if (RefundLists.find(order.state().refunds, found.getId())
+                    .map(stored -> RefundLists.isOpen(stored) || found.getStatus() == Refund.Status.FAILED)
                     .orElse(true)) {
                 put(order, found);
             }
         }
         if (left(order.state()) < 0 || wishesExceedLines(order)) {
-            order.changeVisibly(state -> state.refunds = noted(state.refunds));
+            order.changeVisibly(state -> state.refunds = RefundLists.noted(state.refunds));
         }
         order.changeUnseen(state -> state.refunds = state.refunds.stream()
                 .map(refund -> refund.toBuilder().clearParkedKey().build())
                 .toList());
         order.state().refunds.stream()
-                .filter(Refunds::isOpen)
+                .filter(RefundLists::isOpen)
                 .forEach(open -> ask(
                         order,
                         open.toBuilder()
-                                .setParkedKey(find(atProvider, open.getId())
+                                .setParkedKey(RefundLists.find(atProvider, open.getId())
                                         .map(Refund::getParkedKey)
                                         .orElse(""))
                                 .build()));
     }
 
-    public static List<Refund> noted(List<Refund> refunds) {
-        return refunds.stream()
-                .filter(refund -> !isWished(refund))
-                .map(refund -> refund.toBuilder().clearParkedKey().build())
-                .toList();
-    }
-
-    static boolean isWished(Refund refund) {
-        return refund.getStatus() == Refund.Status.WISHED;
-    }
-
-    public static boolean isOpen(Refund refund) {
-        return refund.getStatus() == Refund.Status.WISHED || refund.getStatus() == Refund.Status.PENDING;
-    }
-
-    public static Optional<Refund> find(List<Refund> refunds, String id) {
-        return refunds.stream().filter(refund -> refund.getId().equals(id)).findFirst();
-    }
-
-    private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, Request request) {
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, String id, KeyedTry attempt) {
+        Request request = attempt.request();
         long asked = request.getRefund().getAmount();
         OrderState state = order.state();
         if (state.charge != Charge.CHARGED) {
-            return Storefront.refuse(Refusal.NOT_CHARGED);
+            return Refusals.of(Refusal.NOT_CHARGED);
         }
         long left = left(state);
         if (left <= 0 || asked > left) {
-            return Storefront.refuse(Refusal.REFUND_TOO_LARGE);
+            return Refusals.of(Refusal.REFUND_TOO_LARGE);
         }
         Refund details = request.getRefund().getDetails();
         if (state.refunds.size() >= MOST_PER_ORDER
@@ -160,10 +145,10 @@ public final class Refunds {
                                         .mapToInt(Refund::getSerializedSize)
                                         .sum()
                         > MOST_BYTES) {
-            return Storefront.refuse(Refusal.TOO_MANY_REFUNDS);
+            return Refusals.of(Refusal.TOO_MANY_REFUNDS);
         }
         Optional<Reply.Builder> refusal = LineCounts.refusal(order, linesOf(state.refunds), details.getLinesList())
-                .or(() -> RefusalFence.challenge(tx, request));
+                .or(() -> RefusalFence.challenge(tx, attempt));
         if (refusal.isPresent()) {
             return refusal.get();
         }
@@ -182,7 +167,7 @@ public final class Refunds {
     private static boolean wishesExceedLines(StoredOrder order) {
         List<Refund> refunds = order.state().refunds;
         return refunds.stream()
-                .filter(Refunds::isWished)
+                .filter(RefundLists::isWished)
                 .anyMatch(wish -> LineCounts.refusal(
                                 order,
                                 linesOf(refunds.stream()
@@ -199,7 +184,7 @@ public final class Refunds {
     }
 
     private static Refund settledNow(Transaction tx, Refund refund) {
-        return isOpen(refund)
+        return RefundLists.isOpen(refund)
                 ? refund
                 : refund.toBuilder().setSettledAt(LineCounts.now(tx)).build();
     }
@@ -212,7 +197,7 @@ public final class Refunds {
                 || !earlier.getLinesList().equals(details.getLinesList())
                 || !(earlier.getReason().isEmpty() || earlier.getReason().equals(details.getReason()))
                 || !(earlier.getMetadata().isEmpty() || earlier.getMetadata().equals(details.getMetadata()))) {
-            return Storefront.refuse(Refusal.KEY_REUSED);
+            return Refusals.of(Refusal.KEY_REUSED);
         }
         return earlier.getStatus() == Refund.Status.WISHED
                 ? Wishes.awaitNote(order)
@@ -223,7 +208,7 @@ public final class Refunds {
     private static Refund put(StoredOrder order, Refund later) {
         List<Refund> before = order.state().refunds;
         List<Refund> after = new ArrayList<>(before);
-        Optional<Refund> known = find(before, later.getId());
+        Optional<Refund> known = RefundLists.find(before, later.getId());
         Refund refund = known.map(old -> RefundKeys.updated(old, later)).orElse(later);
         known.ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
         order.change(state -> {

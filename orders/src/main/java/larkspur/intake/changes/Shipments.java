@@ -5,11 +5,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.events.OrderEvent.ShipmentNoteWanted;
 import larkspur.events.OrderEvent.ShipmentNoted;
+import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -31,11 +32,12 @@ public final class Shipments {
 
     private Shipments() {}
 
-    public static Reply.Builder answer(StoredOrder order, Request whole) {
+    public static Reply.Builder answer(StoredOrder order, KeyedTry attempt) {
+        Request whole = attempt.request();
         Shipment shipment = whole.getAddShipment().getShipment();
         return find(all(order.state()), shipment)
                 .map(earlier -> repeat(order, earlier, shipment).setRepeated(!whole.getWished()))
-                .orElseGet(() -> wish(order.tx(), order, whole));
+                .orElseGet(() -> wish(order.tx(), order, attempt));
     }
 
     public static void noted(StoredOrder order, ShipmentNoted news) {
@@ -78,22 +80,23 @@ public final class Shipments {
         order.state().wishedShipments.stream().findFirst().ifPresent(wish -> askForFirstNote(order, wish));
     }
 
-    private static Reply.Builder wish(Transaction tx, StoredOrder order, Request request) {
+    private static Reply.Builder wish(Transaction tx, StoredOrder order, KeyedTry attempt) {
+        Request request = attempt.request();
         Shipment shipment = request.getAddShipment().getShipment().toBuilder()
                 .setAddedAt(LineCounts.now(tx))
                 .build();
         if (order.status() != Status.CONFIRMED) {
-            return Storefront.refuse(Refusal.NOT_CONFIRMED);
+            return Refusals.of(Refusal.NOT_CONFIRMED);
         }
         if (plus(all(order.state()), shipment).stream()
                         .mapToInt(ShipmentNotes::countFor)
                         .sum()
                 > MOST_PER_ORDER) {
-            return Storefront.refuse(Refusal.TOO_MANY_SHIPMENTS);
+            return Refusals.of(Refusal.TOO_MANY_SHIPMENTS);
         }
         Optional<Reply.Builder> refusal = LineCounts.refusal(
                         order, all(order.state()).stream().map(Shipment::getLinesList), shipment.getLinesList())
-                .or(() -> RefusalFence.challenge(tx, request));
+                .or(() -> RefusalFence.challenge(tx, attempt));
         if (refusal.isPresent()) {
             return refusal.get();
         }
@@ -109,7 +112,7 @@ public final class Shipments {
         if (!earlier.getCarrier().equals(asked.getCarrier())
                 || !earlier.getTrackingNumber().equals(asked.getTrackingNumber())
                 || !earlier.getLinesList().equals(asked.getLinesList())) {
-            return Storefront.refuse(Refusal.KEY_REUSED);
+            return Refusals.of(Refusal.KEY_REUSED);
         }
         return order.state().wishedShipments.contains(earlier)
                 ? Wishes.awaitNote(order)

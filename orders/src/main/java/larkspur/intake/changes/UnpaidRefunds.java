@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.v1.Refund;
 import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.orders.RefundLists;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.ListUnpaidRefunds;
@@ -39,16 +40,16 @@ public final class UnpaidRefunds {
             return;
         }
         for (Refund earlier : before) {
-            if (Refunds.isOpen(earlier)
-                    && Refunds.find(after, earlier.getId())
-                            .filter(Refunds::isOpen)
+            if (RefundLists.isOpen(earlier)
+                    && RefundLists.find(after, earlier.getId())
+                            .filter(RefundLists::isOpen)
                             .isEmpty()) {
                 Tables.WAITING_REFUNDS.delete(tx, keyOf(order, earlier));
             }
         }
         for (Refund refund : after) {
-            Optional<Refund> earlier = Refunds.find(before, refund.getId());
-            if (Refunds.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
+            Optional<Refund> earlier = RefundLists.find(before, refund.getId());
+            if (RefundLists.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
                 add(Tables.WAITING_REFUNDS, order, refund);
             } else if (hasFailed(refund)
                     && earlier.filter(UnpaidRefunds::hasFailed).isEmpty()) {

@@ -10,10 +10,10 @@ import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
 import larkspur.intake.saga.OrderSaga;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow.Letter;
@@ -64,7 +64,7 @@ public final class Wishes {
     public static Reply.Builder outcome(Verb verb, Order order) {
         return tookEffect(verb, order)
                 ? Reply.newBuilder().setOrder(order)
-                : Storefront.refuse(verb == Verb.CANCEL ? Refusal.NOT_CANCELLABLE : Refusal.NOT_DISMISSIBLE);
+                : Refusals.of(verb == Verb.CANCEL ? Refusal.NOT_CANCELLABLE : Refusal.NOT_DISMISSIBLE);
     }
 
     /** Asks for the notes of the order's wish. */
@@ -83,7 +83,7 @@ public final class Wishes {
     /** The request is asked again when the order changes, for as long as it may wait. */
     public static Reply.Builder awaitNote(StoredOrder order) {
         order.awaitChange();
-        return Storefront.refuse(Refusal.NOT_NOTED);
+        return Refusals.of(Refusal.NOT_NOTED);
     }
 
     public static void carryOut(StoredOrder order) {

@@ -1,7 +1,7 @@
 package larkspur.intake.feed;
 
 import larkspur.intake.backlog.Backlogs;
-import larkspur.intake.recovery.Versions;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;

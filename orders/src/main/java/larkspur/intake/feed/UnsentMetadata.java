@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.intake.archive.ErasureQueue;
-import larkspur.intake.changes.PersonalData;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -94,7 +94,7 @@ public final class UnsentMetadata {
         bytes += event.getSerializedSize();
         return !event.getBasket().isEmpty() && ErasureQueue.covers(tx, new OrderRef(event.getOrder()))
                 ? event.toBuilder()
-                        .setBasket(PersonalData.removedFrom(event.getBasket()))
+                        .setBasket(Baskets.withoutPersonalData(event.getBasket()))
                         .build()
                 : event;
     }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderRef;
+import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.tables.Tables;
@@ -63,13 +64,13 @@ public final class ClientKeys {
 
     /** The stamp of the order that has this order's key now. */
     public static OptionalLong holderOf(Transaction tx, OrderRef order, ByteString digest) {
-        KeyRow row = find(tx, nameOf(order.key(), digest));
+        KeyRow row = find(tx, OrderKeys.keyNameOf(order.key(), digest));
         return row == null ? OptionalLong.empty() : OptionalLong.of(row.getStamp());
     }
 
     /** How long ago the order was accepted at the least, by the store's elapsed time. Nothing if it no longer has its key. */
     public static OptionalLong ageMillis(Transaction tx, OrderRef order, ByteString digest) {
-        KeyRow row = Tables.CLIENT_KEYS.get(tx, nameOf(order.key(), digest));
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, OrderKeys.keyNameOf(order.key(), digest));
         return row == null || row.getStamp() != order.stamp() || row.getAcceptedElapsedMillis() == 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(tx.elapsedMillis() - row.getAcceptedElapsedMillis());
@@ -80,7 +81,7 @@ public final class ClientKeys {
         DatedKeys.dropListOfHours(tx);
         Tables.CLIENT_KEYS.put(
                 tx,
-                nameOf(order.key(), digest),
+                OrderKeys.keyNameOf(order.key(), digest),
                 KeyRow.newBuilder()
                         .setStamp(order.stamp())
                         .setContentLost(true)
@@ -90,7 +91,7 @@ public final class ClientKeys {
 
     /** The key then returns its order whatever the content. It may have expired, and belong to a newer order. */
     public static void forgetContent(Transaction tx, OrderRef order, ByteString digest) {
-        ByteString name = nameOf(order.key(), digest);
+        ByteString name = OrderKeys.keyNameOf(order.key(), digest);
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.put(
@@ -109,22 +110,13 @@ public final class ClientKeys {
         Tables.CLIENT_KEYS.insert(tx, key.row(), DatedKeys.withDate(row, text).build());
     }
 
-    /** What an order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
-    public static ByteString digestOf(ByteString name) {
-        return name.substring(Short.BYTES);
-    }
-
     /** What providers are told of this key. */
     public static ByteString digestOf(String customer, String key) {
-        return digestOf(keyOf(PlaceOrder.newBuilder()
+        return OrderKeys.keyDigestIn(keyOf(PlaceOrder.newBuilder()
                         .setCustomer(customer)
                         .setIdempotencyKey(key)
                         .build())
                 .row());
-    }
-
-    public static ByteString nameOf(ByteString order, ByteString digest) {
-        return order.substring(0, Short.BYTES).concat(digest);
     }
 
     /** Both a key's name and an order's begin with the bucket, in which a stamp is unique. */
@@ -140,7 +132,7 @@ public final class ClientKeys {
         if (order.stamp() > Tables.KEY_EPOCH.get(tx).getLeftThroughStamp()) {
             return;
         }
-        ByteString name = nameOf(order.key(), stored.getKeyDigest());
+        ByteString name = OrderKeys.keyNameOf(order.key(), stored.getKeyDigest());
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.put(
@@ -157,9 +149,9 @@ public final class ClientKeys {
      * @return the whole digest, or nothing if that is lost
      */
     public static ByteString recall(Transaction tx, OrderRef order, ByteString archived) {
-        ByteString name = KeyEpochs.nameOf(tx, nameOf(order.key(), archived), order.stamp());
+        ByteString name = KeyEpochs.nameOf(tx, OrderKeys.keyNameOf(order.key(), archived), order.stamp());
         if (name != null && keepAgain(tx, name)) {
-            return digestOf(name);
+            return OrderKeys.keyDigestIn(name);
         }
         return archived.size() == DIGEST_BYTES ? archived : ByteString.EMPTY;
     }
@@ -181,7 +173,7 @@ public final class ClientKeys {
             // The version stays, since neither a reader nor the archive sees the digest.
             Subject subject = tx.subject(order.key());
             OrderState state = OrderLayout.latest(tx, subject, stored);
-            state.keyDigest = digestOf(name);
+            state.keyDigest = OrderKeys.keyDigestIn(name);
             tx.set(OrderLayout.ORDERS, subject, state);
         }
     }

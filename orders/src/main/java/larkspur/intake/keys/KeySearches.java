@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.storefront.PageRoom;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.KeySearch;
@@ -57,7 +57,7 @@ public final class KeySearches {
     public static Reply afterPage(PlaceOrder order, Reply reply, List<Copy> page, boolean whole) {
         ByteString digest = ClientKeys.digestOf(order.getCustomer(), order.getIdempotencyKey());
         if (page.stream().anyMatch(copy -> mayHaveKey(copy, digest))) {
-            return Storefront.refuse(Refusal.KEY_EXPIRED).build();
+            return Refusals.of(Refusal.KEY_EXPIRED).build();
         }
         KeySearch.Builder search = reply.getKeySearch().toBuilder();
         PageRoom room = new PageRoom(PAGE);
@@ -73,6 +73,6 @@ public final class KeySearches {
     }
 
     private static Reply.Builder goOn(KeySearch.Builder search) {
-        return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE).setKeySearch(search);
+        return Refusals.of(Refusal.ARCHIVE_UNAVAILABLE).setKeySearch(search);
     }
 }

@@ -1,37 +1,49 @@
 package larkspur.intake.keys;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderRef;
-import larkspur.intake.requests.OrderChange;
+import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Request;
 
-/** One try of an order or of a change to one, as the {@link RefusalFence} sees it. */
-record KeyedTry(Request request) {
+/**
+ * One try of an order or of a change to one, as the {@link RefusalFence} sees it.
+ *
+ * @param order that of a change
+ * @param key that of a change. Changes without one are all separate
+ * @param sentToken the fencing token in the request
+ */
+public record KeyedTry(Request request, OrderName order, Optional<String> key, OptionalLong sentToken) {
     /** Enough that a key's row is seldom raised by another key between two tries. */
     private static final int ROWS = 1024;
 
+    /** For any request but a change. */
+    public static KeyedTry of(Request request) {
+        PlaceOrder place = request.getPlace();
+        return new KeyedTry(
+                request,
+                OrderName.getDefaultInstance(),
+                Optional.empty(),
+                place.hasFencingToken() ? OptionalLong.of(place.getFencingToken()) : OptionalLong.empty());
+    }
+
     boolean hasKey() {
-        return request.hasPlace()
-                || OrderChange.of(request).flatMap(OrderChange::key).isPresent();
+        return request.hasPlace() || key.isPresent();
     }
 
     /** The token that the caller sent. */
     OptionalLong token() {
-        if (request.getTokenIsLent()) {
-            return OptionalLong.empty();
-        }
-        return request.hasPlace()
-                ? OrderChange.given(
-                        request.getPlace().hasFencingToken(), request.getPlace().getFencingToken())
-                : change().token();
+        return request.getTokenIsLent() ? OptionalLong.empty() : sentToken;
     }
 
     /** Changes are refused even in a healthy shop, so they have rows of their own, and cost new orders nothing. */
     int sharedRow() {
         if (request.hasPlace()) {
             return Math.floorMod(
-                    ClientKeys.digestOf(name()).asReadOnlyByteBuffer().getInt(), ROWS);
+                    OrderKeys.keyDigestIn(name()).asReadOnlyByteBuffer().getInt(), ROWS);
         }
         return ROWS + Math.floorMod(keyOfChange().hashCode(), ROWS);
     }
@@ -41,16 +53,12 @@ record KeyedTry(Request request) {
         if (request.hasPlace()) {
             return ClientKeys.keyOf(request.getPlace()).row();
         }
-        String customer = change().order().getCustomer();
+        String customer = order.getCustomer();
         String key = request.getKindCase().getNumber() + "\n" + keyOfChange();
-        return ClientKeys.nameOf(OrderRef.prefixOf(customer), ClientKeys.digestOf(customer, key));
+        return OrderKeys.keyNameOf(OrderRef.prefixOf(customer), ClientKeys.digestOf(customer, key));
     }
 
     private String keyOfChange() {
-        return change().order().getId() + change().key().orElseThrow();
-    }
-
-    private OrderChange change() {
-        return OrderChange.of(request).orElseThrow();
+        return order.getId() + key.orElseThrow();
     }
 }

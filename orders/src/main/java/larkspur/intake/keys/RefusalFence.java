@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import larkspur.intake.storefront.Storefront;
+import java.util.function.Supplier;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
-import larkspur.intake.v1.Request;
 import larkspur.platform.Buckets;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
@@ -63,15 +63,19 @@ public final class RefusalFence {
     }
 
     /** Records the reply if it is a refusal. One that could not be made to stand is not given, and the caller hears that nothing is decided. */
-    public static Reply.Builder record(Transaction tx, Request request, Reply.Builder reply, IntPredicate shortOfDisk) {
-        KeyedTry attempt = new KeyedTry(request);
+    public static Reply.Builder record(
+            Transaction tx, Supplier<KeyedTry> asked, Reply.Builder reply, IntPredicate shortOfDisk) {
         boolean refused = PASSING.contains(reply.getRefusal());
-        if (!(refused || reply.getKeyWasRefused()) || !attempt.hasKey()) {
+        if (!refused && !reply.getKeyWasRefused()) {
+            return reply;
+        }
+        KeyedTry attempt = asked.get();
+        if (!attempt.hasKey()) {
             return reply;
         }
         boolean listed = RefusedKeys.add(tx, attempt, shortOfDisk.test(tx.shard()));
         if (!listed && attempt.token().isEmpty()) {
-            return Storefront.refuse(Refusal.NOT_RECORDED);
+            return Refusals.of(Refusal.NOT_RECORDED);
         }
         if (refused) {
             raise(tx, attempt.sharedRow());
@@ -80,8 +84,7 @@ public final class RefusalFence {
     }
 
     /** The answer to a try that may have been sent before its key was refused. Ask just before the try would take effect. */
-    public static Optional<Reply.Builder> challenge(Transaction tx, Request request) {
-        KeyedTry attempt = new KeyedTry(request);
+    public static Optional<Reply.Builder> challenge(Transaction tx, KeyedTry attempt) {
         OptionalLong given = attempt.token();
         boolean keyWasRefused = given.isEmpty() && RefusedKeys.has(tx, attempt);
         if (!keyWasRefused && (given.isEmpty() || !isStale(tx, attempt, given.getAsLong()))) {
@@ -90,7 +93,7 @@ public final class RefusalFence {
         long token = nextToken(tx);
         issue(tx, token);
         return Optional.of(
-                Storefront.refuse(Refusal.STALE_TOKEN).setFencingToken(token).setKeyWasRefused(keyWasRefused));
+                Refusals.of(Refusal.STALE_TOKEN).setFencingToken(token).setKeyWasRefused(keyWasRefused));
     }
 
     private static boolean isStale(Transaction tx, KeyedTry attempt, long token) {

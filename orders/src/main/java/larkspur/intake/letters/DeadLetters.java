@@ -14,8 +14,9 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.RestoreMarks;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.recovery.Restored;
+import larkspur.intake.orders.Trouble;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Causes;
 import larkspur.intake.v1.DeadLetter;
@@ -84,12 +85,12 @@ public final class DeadLetters {
                     order,
                     letters.stream()
                             .map(letter -> letter.getStep() == step && forward
-                                    ? letter(step, letter.getReason(), true)
+                                    ? Trouble.letter(step, letter.getReason(), true)
                                     : letter));
             return;
         }
         Transaction tx = order.tx();
-        Letter letter = letter(step, reason, forward);
+        Letter letter = Trouble.letter(step, reason, forward);
         keep(order, Stream.concat(letters.stream(), Stream.of(letter)));
         long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
@@ -130,7 +131,7 @@ public final class DeadLetters {
 
     /** Whether a final order's parked call is known not to have executed, so that an operator may give it up. */
     public static boolean isDismissible(Letter letter) {
-        return letter.getReason() == Reason.PROVIDER_REFUSED || Restored.isReasonOf(letter);
+        return letter.getReason() == Reason.PROVIDER_REFUSED || RestoreMarks.isReasonOf(letter);
     }
 
     public static void removeAll(StoredOrder order) {
@@ -149,19 +150,6 @@ public final class DeadLetters {
 
     private static void keep(StoredOrder order, Stream<Letter> letters) {
         order.change(state -> state.trouble = state.trouble.withLetters(letters.toList()));
-    }
-
-    /**
-     * Names a letter.
-     *
-     * @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving
-     */
-    public static Letter letter(Step step, Reason reason, boolean forward) {
-        return Letter.newBuilder()
-                .setStep(step)
-                .setReason(reason)
-                .setForward(forward)
-                .build();
     }
 
     /** Up to {@code limit} matching letters whose keys are not below {@code from}. */

@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.letters.LetterNumbers;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.saga.OperatorCommands;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Job;
@@ -191,7 +191,7 @@ public final class BulkJobs {
                 .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
                 .toList();
         return jobs.isEmpty() && !id.isEmpty()
-                ? Storefront.refuse(Refusal.NOT_FOUND)
+                ? Refusals.of(Refusal.NOT_FOUND)
                 : Reply.newBuilder().setJobs(Jobs.newBuilder().addAllJobs(jobs));
     }
 

@@ -10,11 +10,11 @@ import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.ErasureNotes;
 import larkspur.intake.changes.PersonalData;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.LostOrders;
 import larkspur.intake.saga.StockChecks;
 import larkspur.intake.storefront.PageRoom;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Copy;
@@ -44,14 +44,14 @@ public final class Erasures {
 
     public static Reply.Builder answer(Transaction tx, Request request, boolean hasArchive) {
         if (hasArchive && LostOrders.awaitSearch(tx)) {
-            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+            return Refusals.of(Refusal.ARCHIVE_UNAVAILABLE);
         }
         ErasureStep.Builder step = request.getErase().toBuilder();
         if (step.getStage() == Stage.BEGIN) {
             enter(Stage.CHECK, step.setThroughStamp(Backlogs.lastStamp(tx)).setBeganIn(tx.timeline()));
         } else if (step.hasBeganIn() && step.getBeganIn() != tx.timeline()) {
             // A restore may have undone the earlier steps.
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
+            return Refusals.of(Refusal.NOT_RECONCILED);
         }
         if (step.getStage() == Stage.CHECK) {
             ErasureStep before = step.build();
@@ -60,7 +60,7 @@ public final class Erasures {
                     .flatMap(order -> PersonalData.whyStillNeeded(order).stream())
                     .findFirst();
             if (refusal.isPresent()) {
-                return Storefront.refuse(refusal.get());
+                return Refusals.of(refusal.get());
             }
             if (orders.stream().anyMatch(StockChecks::isUnderWay)) {
                 return Reply.newBuilder().setErasing(before);

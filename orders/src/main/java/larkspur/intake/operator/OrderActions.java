@@ -4,8 +4,10 @@ import java.util.Optional;
 import larkspur.events.Steps;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Wishes;
+import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.letters.DeadLetters;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.saga.OperatorCommands;
 import larkspur.intake.storefront.Storefront;
@@ -28,7 +30,8 @@ public final class OrderActions {
 
     private OrderActions() {}
 
-    public static Reply.Builder answer(Transaction tx, Verb verb, OrderName name, Request request) {
+    public static Reply.Builder answer(Transaction tx, Verb verb, OrderName name, KeyedTry attempt) {
+        Request request = attempt.request();
         Action keyed = ActionKeys.request(verb, name, request.getActionKey());
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         boolean repeated = ActionKeys.has(tx, keyed) || mayHaveLostItsKey(tx, keyed, order);
@@ -51,13 +54,13 @@ public final class OrderActions {
                 || (verb == Verb.CANCEL && order.get().status() == Status.CANCELLED);
         if (request.hasSeenLetters()
                 && !DeadLetters.areAmong(order.get(), request.getSeenLetters().getNumbersList())) {
-            return Storefront.refuse(Refusal.UNSEEN_LETTER);
+            return Refusals.of(Refusal.UNSEEN_LETTER);
         }
         if (!repeated
                 && request.getActionKey() != 0
                 && (request.hasSeenLetters()
                         || OperatorCommands.mayOverturnRefusal(verb, order.get(), request.getPaymentToken()))) {
-            Optional<Reply.Builder> stale = RefusalFence.challenge(tx, request);
+            Optional<Reply.Builder> stale = RefusalFence.challenge(tx, attempt);
             if (stale.isPresent()) {
                 return stale.get();
             }
@@ -122,6 +125,6 @@ public final class OrderActions {
         if (refusal == Refusal.NOT_NOTED) {
             order.awaitChange();
         }
-        return Storefront.refuse(refusal);
+        return Refusals.of(refusal);
     }
 }

@@ -7,13 +7,11 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
-import larkspur.intake.changes.Refunds;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Wait;
-import larkspur.intake.waits.Shortages;
 
 /**
  * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
@@ -84,7 +82,7 @@ final class Milestones {
     }
 
     private static void addNews(OrderState before, Refund refund, List<FeedEvent.Builder> events) {
-        Refund.Status was = Refunds.find(before.refunds, refund.getId())
+        Refund.Status was = RefundLists.find(before.refunds, refund.getId())
                 .map(Refund::getStatus)
                 .orElse(Refund.Status.WISHED);
         if (refund.getStatus() == was) {
@@ -98,14 +96,14 @@ final class Milestones {
         if (was == Refund.Status.WISHED) {
             events.add(event(Kind.REFUND_ACCEPTED).setRefund(told));
         }
-        if (!Refunds.isOpen(refund)) {
+        if (!RefundLists.isOpen(refund)) {
             events.add(event(refund.getStatus() == Refund.Status.REFUNDED ? Kind.REFUND_PAID : Kind.REFUND_FAILED)
                     .setRefund(told.toBuilder().setProviderReference(refund.getProviderReference())));
         }
     }
 
     private static void addNews(OrderState before, Wait wait, List<FeedEvent.Builder> events) {
-        boolean isNew = !Shortages.isHidden(wait)
+        boolean isNew = !WaitLists.isHidden(wait)
                 && before.waits.getWaitsList().stream()
                         .noneMatch(was -> was.getTerms().equals(wait.getTerms()) && was.getState() == wait.getState());
         Wait.Builder told = Wait.newBuilder().setTerms(wait.getTerms());

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
-import larkspur.intake.recovery.LostOrders;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
@@ -97,7 +96,7 @@ final class PlainRows {
             return null;
         }
         subject.learn(basket, "");
-        LostOrders.carryIfMissing(subject, order, basket);
+        Baskets.carryIfMissing(subject, order, basket);
         return order;
     }
 

@@ -1,6 +1,8 @@
 package larkspur.intake.orders;
 
 import java.util.List;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
 import larkspur.intake.v1.OrderRow.Letter;
 import org.jspecify.annotations.Nullable;
 
@@ -33,5 +35,18 @@ public record Trouble(
 
     public Trouble withDismissed(boolean givenUp) {
         return givenUp == dismissed ? this : new Trouble(letters, parkedClean, wish, givenUp);
+    }
+
+    /**
+     * Names a letter.
+     *
+     * @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving
+     */
+    public static Letter letter(Step step, Reason reason, boolean forward) {
+        return Letter.newBuilder()
+                .setStep(step)
+                .setReason(reason)
+                .setForward(forward)
+                .build();
     }
 }

@@ -4,13 +4,12 @@ import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
-import larkspur.intake.changes.Wishes;
 import larkspur.intake.v1.OrderRow;
 import larkspur.spi.UnreadableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A decision that has been committed, and that waits for a provider's note. See {@link Wishes}.
+ * A decision that has been committed, and that waits for a provider's note.
  *
  * @param steps of a dismissal: those whose dead letters the operator has seen
  * @param reason of a cancellation that nobody asked for

@@ -13,6 +13,7 @@ import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -112,25 +113,6 @@ public final class LostOrders {
         return List.copyOf(all.values());
     }
 
-    /**
-     * A subject's body never changes, so a slot or a step may still have a lost order's basket without lines. The order's state then carries the
-     * whole one, since a spill must read no row.
-     */
-    public static ByteString basketOf(Subject order, OrderState state) {
-        ByteString carried = state.laterFields.isEmpty()
-                ? ByteString.EMPTY
-                : Bytes.decode(OrderRow.parser(), state.laterFields).getBasket();
-        ByteString whole = carried.isEmpty() ? order.body() : carried;
-        return state.erased ? PersonalData.removedFrom(whole) : whole;
-    }
-
-    public static void carryIfMissing(Subject order, OrderState state, ByteString basket) {
-        if (!PackedBasket.hasLines(basketOf(order, state)) && PackedBasket.hasLines(basket)) {
-            state.laterFields = state.laterFields.concat(
-                    OrderRow.newBuilder().setBasket(basket).build().toByteString());
-        }
-    }
-
     /** Until now the order's time was that of its stamp, which is too late if a clock had been set back. */
     private static boolean complete(Transaction tx, OrderRef order, OrderRow stored, OrderRow archived) {
         ByteString basket = archived.getBasket();
@@ -140,14 +122,14 @@ public final class LostOrders {
                     tx,
                     order.key(),
                     stored.toBuilder()
-                            .setBasket(stored.getErased() ? PersonalData.removedFrom(basket) : basket)
+                            .setBasket(stored.getErased() ? Baskets.withoutPersonalData(basket) : basket)
                             .setStampAheadMillis(archived.getStampAheadMillis())
                             .build());
             Subject subject = tx.subject(order.key());
             OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
             if (inSlot != null) {
                 OrderState whole = inSlot.clone();
-                carryIfMissing(subject, whole, basket);
+                Baskets.carryIfMissing(subject, whole, basket);
                 whole.stampAheadMillis = archived.getStampAheadMillis();
                 tx.set(OrderLayout.ORDERS, subject, whole);
             }

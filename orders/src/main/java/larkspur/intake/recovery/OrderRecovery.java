@@ -34,6 +34,7 @@ import larkspur.intake.feed.Sequences;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Fact;
+import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Stamps;
@@ -266,7 +267,7 @@ public final class OrderRecovery implements RecoveryRules {
 
     @SuppressWarnings("EnumOrdinal") // Claims are kept only during one recovery.
     private static boolean hasBestClaim(Transaction tx, OrderRef order, ByteString key, Claim claim) {
-        return UndecidedOrders.claim(tx, ClientKeys.nameOf(order.key(), key), claim.ordinal());
+        return UndecidedOrders.claim(tx, OrderKeys.keyNameOf(order.key(), key), claim.ordinal());
     }
 
     @Override
@@ -357,7 +358,7 @@ public final class OrderRecovery implements RecoveryRules {
             UndecidedOrders.take(tx, order, note -> note.setMayHaveBeenParked(true));
         }
         if (!state.keyDigest.isEmpty()
-                && UndecidedOrders.isUnchecked(tx, ClientKeys.nameOf(order.key(), state.keyDigest))) {
+                && UndecidedOrders.isUnchecked(tx, OrderKeys.keyNameOf(order.key(), state.keyDigest))) {
             UndecidedOrders.take(
                     tx,
                     order,

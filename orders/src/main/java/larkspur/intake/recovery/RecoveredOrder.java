@@ -27,6 +27,7 @@ import larkspur.intake.orders.History;
 import larkspur.intake.orders.Lifecycle;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.orders.Wish;
 import larkspur.intake.saga.OrderSaga;
 import larkspur.intake.saga.StockChecks;

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import larkspur.events.OrderRef;
-import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.spi.Bytes;
@@ -118,7 +118,7 @@ public final class UndecidedOrders {
     }
 
     private static ByteString rowOfUnchecked(OrderRef order, ByteString digest) {
-        return UNCHECKED_KEYS.concat(ClientKeys.nameOf(order.key(), digest)).concat(order.key());
+        return UNCHECKED_KEYS.concat(OrderKeys.keyNameOf(order.key(), digest)).concat(order.key());
     }
 
     /** Returns whether no order has made a better claim to the key. */

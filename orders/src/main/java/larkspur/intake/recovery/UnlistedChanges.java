@@ -4,6 +4,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderName;

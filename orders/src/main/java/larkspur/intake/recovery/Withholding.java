@@ -3,8 +3,9 @@ package larkspur.intake.recovery;
 import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
-import larkspur.intake.changes.Refunds;
-import larkspur.intake.storefront.Storefront;
+import larkspur.intake.orders.RefundLists;
+import larkspur.intake.orders.Refusals;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
@@ -24,7 +25,7 @@ public final class Withholding {
         if (hasArchive
                 && LostOrders.awaitSearch(tx)
                 && !ordersIn(reply).stream().allMatch(order -> PackedBasket.hasLines(order.getBasket()))) {
-            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+            return Refusals.of(Refusal.ARCHIVE_UNAVAILABLE);
         }
         if (hasArchive
                 && UnlistedChanges.awaitSearch(tx)
@@ -33,12 +34,12 @@ public final class Withholding {
                         || reply.hasOrders()
                         || findsNothing(reply)
                         || ordersIn(reply).stream().anyMatch(order -> UnlistedChanges.mayAffect(tx, refOf(order))))) {
-            return Storefront.refuse(Refusal.ARCHIVE_UNAVAILABLE);
+            return Refusals.of(Refusal.ARCHIVE_UNAVAILABLE);
         }
         if (reply.hasLookup()
                 && !reply.hasChore()
                 && ArchivedChanges.mayBeLacking(tx, reply.getLookup(), reply.hasErasing())) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
+            return Refusals.of(Refusal.NOT_RECONCILED);
         }
         if (!UndecidedOrders.any(tx)) {
             return reply;
@@ -47,7 +48,7 @@ public final class Withholding {
         for (Order order : ordersIn(reply)) {
             withheld |= !isBeyondDoubt(tx, order) && holdsUp(tx, refOf(order));
         }
-        return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
+        return withheld ? Refusals.of(Refusal.NOT_RECONCILED) : reply;
     }
 
     /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */
@@ -78,7 +79,7 @@ public final class Withholding {
     private static boolean mayLackChanges(Transaction tx, Order order) {
         RecoveryNote note = UndecidedOrders.find(tx, refOf(order));
         return (note != null && note.getMayLackChanges())
-                || order.getRefundsList().stream().anyMatch(Refunds::isOpen);
+                || order.getRefundsList().stream().anyMatch(RefundLists::isOpen);
     }
 
     private static OrderRef refOf(Order order) {

@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.operator.OrderActions;
-import larkspur.intake.storefront.Storefront;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
@@ -27,7 +27,7 @@ record ActionRequest(Request request, Verb verb, OrderName order) implements Ord
 
     @Override
     public Reply.Builder answer(Transaction tx) {
-        return OrderActions.answer(tx, verb, order, request);
+        return OrderActions.answer(tx, verb, order, OrderChange.tryOf(request));
     }
 
     @Override
@@ -36,10 +36,10 @@ record ActionRequest(Request request, Verb verb, OrderName order) implements Ord
             return Optional.of(Wishes.outcome(verb, archived).setRepeated(true));
         }
         if (!request.getPaymentToken().isEmpty()) {
-            return Optional.of(Storefront.refuse(Refusal.CAPTURE_NOT_FAILED));
+            return Optional.of(Refusals.of(Refusal.CAPTURE_NOT_FAILED));
         }
         return Optional.of(
-                verb == Verb.DISMISS ? Storefront.refuse(Refusal.NOT_DISMISSIBLE) : Wishes.outcome(verb, archived));
+                verb == Verb.DISMISS ? Refusals.of(Refusal.NOT_DISMISSIBLE) : Wishes.outcome(verb, archived));
     }
 
     /** A cancellation's refusal is final, so a stray copy of one does nothing. */

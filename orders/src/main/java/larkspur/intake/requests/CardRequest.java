@@ -5,8 +5,8 @@ import java.util.OptionalLong;
 import larkspur.events.CardKeys;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.PaymentWait;
@@ -46,7 +46,7 @@ record CardRequest(Request request) implements OrderChange {
         if (earlier.isPresent()
                 && !order.state().isFinal()
                 && earlier.get().getTokenHash() != CardKeys.hashOf(request.getPaymentToken())) {
-            return Storefront.refuse(Refusal.KEY_REUSED);
+            return Refusals.of(Refusal.KEY_REUSED);
         }
         if (earlier.isPresent() || request.getWished()) {
             return (PaymentWaits.isTryingCard(order.state())
@@ -55,9 +55,9 @@ record CardRequest(Request request) implements OrderChange {
                     .setRepeated(!request.getWished());
         }
         if (!PaymentWaits.needsCard(order)) {
-            return Storefront.refuse(Refusal.NO_CARD_NEEDED);
+            return Refusals.of(Refusal.NO_CARD_NEEDED);
         }
-        return RefusalFence.challenge(order.tx(), request).orElseGet(() -> {
+        return RefusalFence.challenge(order.tx(), OrderChange.tryOf(request)).orElseGet(() -> {
             PaymentWaits.replaceCard(order, request.getActionKey(), request.getPaymentToken());
             return Wishes.awaitNote(order);
         });
@@ -66,6 +66,6 @@ record CardRequest(Request request) implements OrderChange {
     /** Only the order's row has the keys of its cards. */
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
-        return archived.getWaitsCount() > 0 ? Optional.empty() : Optional.of(Storefront.refuse(Refusal.NO_CARD_NEEDED));
+        return archived.getWaitsCount() > 0 ? Optional.empty() : Optional.of(Refusals.of(Refusal.NO_CARD_NEEDED));
     }
 }

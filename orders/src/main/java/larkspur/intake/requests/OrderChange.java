@@ -3,6 +3,8 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import larkspur.intake.keys.KeyedTry;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Withholding;
 import larkspur.intake.storefront.Storefront;
@@ -31,6 +33,12 @@ public interface OrderChange {
                     case WAKE_PAYMENT -> new WakeRequest(request.getWakePayment());
                     default -> null;
                 });
+    }
+
+    static KeyedTry tryOf(Request request) {
+        return of(request)
+                .map(change -> new KeyedTry(request, change.order(), change.key(), change.token()))
+                .orElseGet(() -> KeyedTry.of(request));
     }
 
     OrderName order();
@@ -73,7 +81,7 @@ public interface OrderChange {
     static Reply.Builder onOrder(Transaction tx, OrderName name, Function<StoredOrder, Reply.Builder> answer) {
         return StoredOrder.find(tx, name)
                 .map(order -> Withholding.holdsUp(tx, order.ref())
-                        ? Storefront.refuse(Refusal.NOT_RECONCILED)
+                        ? Refusals.of(Refusal.NOT_RECONCILED)
                         : answer.apply(order))
                 .orElseGet(() -> Storefront.notHere(tx, name));
     }

@@ -42,7 +42,7 @@ record PassRequest(Request request) implements OrderChange {
                 request,
                 Verb.PASS,
                 order(),
-                OrderChange.onOrder(tx, order(), order -> Passes.answer(order, request)));
+                OrderChange.onOrder(tx, order(), order -> Passes.answer(order, OrderChange.tryOf(request))));
     }
 
     @Override

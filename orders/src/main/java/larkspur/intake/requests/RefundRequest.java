@@ -3,8 +3,8 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.changes.Refunds;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
@@ -38,13 +38,13 @@ record RefundRequest(Request request) implements KeyedChange {
 
     @Override
     public Reply.Builder answer(StoredOrder order) {
-        return Refunds.answer(order, request);
+        return Refunds.answer(order, OrderChange.tryOf(request));
     }
 
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
         return archived.getCharge() == Charge.CHARGED
                 ? Optional.empty()
-                : Optional.of(Storefront.refuse(Refusal.NOT_CHARGED));
+                : Optional.of(Refusals.of(Refusal.NOT_CHARGED));
     }
 }

@@ -3,7 +3,8 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import larkspur.events.v1.Refund;
 import larkspur.intake.changes.Refunds;
-import larkspur.intake.storefront.Storefront;
+import larkspur.intake.orders.RefundLists;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
@@ -28,10 +29,10 @@ record ReturnedRefundRequest(Request request) implements Hint {
 
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
-        Optional<Refund> refund = Refunds.find(
+        Optional<Refund> refund = RefundLists.find(
                 archived.getRefundsList(), request.getReturnedRefund().getId());
         return refund.isEmpty()
-                ? Optional.of(Storefront.refuse(Refusal.NOT_FOUND))
+                ? Optional.of(Refusals.of(Refusal.NOT_FOUND))
                 : refund.filter(found -> found.getStatus() != Refund.Status.REFUNDED)
                         .map(Reply.newBuilder()::setRefund);
     }

@@ -3,8 +3,8 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.intake.changes.Shipments;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Refusal;
@@ -39,13 +39,13 @@ record ShipmentRequest(Request request) implements KeyedChange {
 
     @Override
     public Reply.Builder answer(StoredOrder order) {
-        return Shipments.answer(order, request);
+        return Shipments.answer(order, OrderChange.tryOf(request));
     }
 
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
         return archived.getStatus() == Status.CONFIRMED
                 ? Optional.empty()
-                : Optional.of(Storefront.refuse(Refusal.NOT_CONFIRMED));
+                : Optional.of(Refusals.of(Refusal.NOT_CONFIRMED));
     }
 }

@@ -9,9 +9,9 @@ import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.letters.RefusedUndos;
 import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.RestoreMarks;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Wish;
-import larkspur.intake.recovery.Restored;
 import larkspur.intake.recovery.Withholding;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow.Letter;
@@ -114,7 +114,7 @@ public final class OperatorCommands {
     private static boolean isDismissible(OrderState order) {
         List<Letter> letters = lettersToDismiss(order);
         return order.isFinal()
-                && (order.charge != Charge.CHARGING || Restored.hasParkedCapture(order))
+                && (order.charge != Charge.CHARGING || RestoreMarks.hasParkedCapture(order))
                 && !letters.isEmpty()
                 && letters.stream().allMatch(DeadLetters::isDismissible);
     }

@@ -52,6 +52,7 @@ import larkspur.intake.orders.History;
 import larkspur.intake.orders.Lifecycle;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Trouble;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
@@ -219,8 +220,8 @@ public final class OrderSaga {
             return switch (Events.open(new Message(order.subject(), envelope))) {
                 case StepParked parked
                 when !isStale(order, envelope.getReplay()) ->
-                    Optional.of(DeadLetters.letter(parked.step(), parked.reason(), true));
-                case FollowUpParked parked -> Optional.of(DeadLetters.letter(parked.step(), parked.reason(), false));
+                    Optional.of(Trouble.letter(parked.step(), parked.reason(), true));
+                case FollowUpParked parked -> Optional.of(Trouble.letter(parked.step(), parked.reason(), false));
                 default -> Optional.empty();
             };
         } catch (UnreadableException _) {
@@ -296,7 +297,7 @@ public final class OrderSaga {
         }
         if (parked.step() != Step.PAYMENT && parked.reason() == Reason.HOLD_EXPIRED && Replays.mayRenew(order)) {
             advance(order, new Fact.Reached(parked.step()));
-            Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
+            Replays.renew(order, List.of(Trouble.letter(parked.step(), parked.reason(), true)), List.of());
         } else {
             DeadLetters.file(order, parked.step(), parked.reason(), parked.error(), true);
             advance(order, new Fact.Parked(parked.step(), parked.reason(), parked.clean()));

@@ -10,6 +10,7 @@ import larkspur.events.ClaimMemos;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Claim;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.ClaimRow;
@@ -47,7 +48,7 @@ public final class Claims {
                             .mapToLong(Use::getQuantity)
                             .sum();
             if (claim.getQuantity() > left) {
-                return Optional.of(Storefront.refuse(Refusal.LIMIT_REACHED)
+                return Optional.of(Refusals.of(Refusal.LIMIT_REACHED)
                         .setRefusedEntry(index)
                         .setUnitsLeft(Math.max(0, left)));
             }

@@ -17,6 +17,7 @@ import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
@@ -25,7 +26,6 @@ import larkspur.intake.v1.OrderSearch;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.StampLead;
-import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -106,7 +106,7 @@ public final class OrderSearches {
                         order.refunds.stream()
                                 .flatMap(refund -> Stream.of(refund.getRequestedAt(), refund.getSettledAt())),
                         order.shipments.stream().map(Shipment::getAddedAt),
-                        Waits.shown(order.waits).stream()
+                        WaitLists.shown(order.waits).stream()
                                 .map(wait -> wait.getEnd().getAt()))
                 .flatMap(times -> times)
                 .anyMatch(time -> time != 0

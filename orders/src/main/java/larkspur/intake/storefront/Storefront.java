@@ -15,14 +15,17 @@ import larkspur.events.v1.WaitTerms;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.LimitAudit;
-import larkspur.intake.changes.PersonalData;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.keys.DatedKeys;
 import larkspur.intake.keys.KeySearches;
+import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.Overdue;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
@@ -66,16 +69,16 @@ public final class Storefront {
         PlaceOrder request = whole.getPlace();
         ClientKeys.Key key = ClientKeys.keyOf(request);
         if (UndecidedOrders.isUnchecked(tx, key.row())) {
-            return refuse(Refusal.NOT_RECONCILED);
+            return Refusals.of(Refusal.NOT_RECONCILED);
         }
         // The key is looked up before any limit is checked, so that the retry of an accepted order is never refused.
         KeyRow used = ClientKeys.find(tx, key, request.getIdempotencyKey());
         if (used != null) {
             if (UndecidedOrders.mayChangeHands(tx, key.row())) {
-                return refuse(Refusal.NOT_RECONCILED);
+                return Refusals.of(Refusal.NOT_RECONCILED);
             }
             if (!used.getContentLost() && used.getTokenDigest() != key.tokenDigest()) {
-                return refuse(Refusal.KEY_REUSED);
+                return Refusals.of(Refusal.KEY_REUSED);
             }
             OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
             return StoredOrder.find(tx, earlier)
@@ -83,7 +86,7 @@ public final class Storefront {
                     .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
         }
         if (request.getRepeatOnly()) {
-            return refuse(Refusal.NOT_A_REPEAT);
+            return Refusals.of(Refusal.NOT_A_REPEAT);
         }
         // This comes before the limits too, since their refusals say that no order exists under the key.
         Optional<Reply.Builder> search = KeySearches.next(tx, whole);
@@ -94,16 +97,16 @@ public final class Storefront {
         backlogs.audit.follow(tx);
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
-            return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
+            return Refusals.of(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
         List<WaitTerms> waits = PackedBasket.waits(request.getBasket());
         // Other orders' long waits must not close the checkout, so on_shortage alone counts for nothing here.
         if (!waits.isEmpty() && !Gates.isShortage(waits.getFirst()) && backlogs.areWaitsFull(tx)) {
-            return refuse(Refusal.WAITING_FULL);
+            return Refusals.of(Refusal.WAITING_FULL);
         }
         if (backlogs.audit.isDue(tx)) {
             LimitAudit.awaitVerdict(tx);
-            return refuse(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
+            return Refusals.of(Refusal.NOT_RECONCILED).setAwaitsAudit(true);
         }
         PackedBasket basket = baskets.read(request.getBasket());
         List<Claim> claims = basket.claims();
@@ -111,7 +114,7 @@ public final class Storefront {
         if (overLimit.isPresent()) {
             return overLimit.get();
         }
-        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, whole);
+        Optional<Reply.Builder> stale = RefusalFence.challenge(tx, KeyedTry.of(whole));
         if (stale.isPresent()) {
             return stale.get();
         }
@@ -124,7 +127,7 @@ public final class Storefront {
         if (!claims.isEmpty()) {
             Claims.take(tx, ref, claims);
         }
-        StoredOrder order = StoredOrder.create(tx, ref, request, basket, ClientKeys.digestOf(key.row()), fed);
+        StoredOrder order = StoredOrder.create(tx, ref, request, basket, OrderKeys.keyDigestIn(key.row()), fed);
         if (!waits.isEmpty()) {
             Waits.begin(order, waits, order.state().free ? "" : request.getPaymentToken());
         }
@@ -157,7 +160,7 @@ public final class Storefront {
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
         return matches(request, earlier)
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
-                : refuse(Refusal.KEY_REUSED);
+                : Refusals.of(Refusal.KEY_REUSED);
     }
 
     /** Compares all that the order still has. An erasure leaves its lines and money, and a restore may leave only its money, or nothing. */
@@ -165,7 +168,7 @@ public final class Storefront {
         PackedBasket kept = PackedBasket.of(earlier.getBasket());
         if (kept.lines() > 0) {
             return earlier.getBasket()
-                    .equals(kept.hasAddress() ? request.getBasket() : PersonalData.removedFrom(request.getBasket()));
+                    .equals(kept.hasAddress() ? request.getBasket() : Baskets.withoutPersonalData(request.getBasket()));
         }
         PackedBasket asked = PackedBasket.of(request.getBasket());
         long total = earlier.hasAmendment() ? earlier.getAmendment().getOriginalTotal() : earlier.getTotal();
@@ -218,7 +221,7 @@ public final class Storefront {
         if (!request.getCursor().isEmpty()) {
             Optional<OrderRef> last = OrderRef.parse(request.getCustomer(), request.getCursor());
             if (last.isEmpty()) {
-                return refuse(Refusal.BAD_CURSOR);
+                return Refusals.of(Refusal.BAD_CURSOR);
             }
             from = Bytes.next(last.get().key());
         }
@@ -266,14 +269,10 @@ public final class Storefront {
 
     /** The answer about an order that neither the shard nor the archive holds. */
     public static Reply.Builder absent(boolean mayBeLost) {
-        return refuse(mayBeLost ? Refusal.ORDER_UNKNOWN : Refusal.NOT_FOUND);
+        return Refusals.of(mayBeLost ? Refusal.ORDER_UNKNOWN : Refusal.NOT_FOUND);
     }
 
     private static Reply.Builder lookUp(Lookup lookup) {
-        return refuse(Refusal.ARCHIVE_UNAVAILABLE).setLookup(lookup);
-    }
-
-    public static Reply.Builder refuse(Refusal refusal) {
-        return Reply.newBuilder().setRefusal(refusal);
+        return Refusals.of(Refusal.ARCHIVE_UNAVAILABLE).setLookup(lookup);
     }
 }

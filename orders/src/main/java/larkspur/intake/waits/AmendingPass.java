@@ -14,9 +14,10 @@ import larkspur.events.v1.Line;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Step;
 import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
 import larkspur.intake.v1.Amendment;
 import larkspur.intake.v1.AskedAmendment;
 import larkspur.intake.v1.PassWait;
@@ -70,8 +71,8 @@ public record AmendingPass(PassWait request) {
         if (asked().hasShipTo()) {
             next.setShipTo(asked().getShipTo()).setAddressId(order.tx().random().nextLong() | 1);
         }
-        long sumOfLines = PackedBasket.of(Amendments.appliedTo(order.basket(), next.build()))
-                .sumOfLines();
+        long sumOfLines =
+                PackedBasket.of(Baskets.amended(order.basket(), next.build())).sumOfLines();
         return next.setTotal(sumOfLines + adjustedBy).build();
     }
 
@@ -179,6 +180,6 @@ public record AmendingPass(PassWait request) {
 
     private static Optional<Reply.Builder> refuse(String field, String cause) {
         return Optional.of(
-                Storefront.refuse(Refusal.NOT_AMENDABLE).setRefusedField(field).setRefusalCause(cause));
+                Refusals.of(Refusal.NOT_AMENDABLE).setRefusedField(field).setRefusalCause(cause));
     }
 }

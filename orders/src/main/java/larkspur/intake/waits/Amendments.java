@@ -2,13 +2,11 @@ package larkspur.intake.waits;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
-import larkspur.events.PackedBasket;
-import larkspur.events.v1.Basket;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.Amendment;
 import larkspur.intake.v1.Wait;
-import larkspur.spi.Bytes;
 
 /**
  * Changes an order's quantities, adjustments or address, as part of a pass. The basket stays as it was placed, and the order keeps how it
@@ -20,29 +18,8 @@ import larkspur.spi.Bytes;
 public final class Amendments {
     private Amendments() {}
 
-    /** The basket as readers see it. */
-    public static ByteString appliedTo(ByteString basket, Amendment amendment) {
-        // A restore may have lost the lines.
-        if (amendment.getReceiptsCount() == 0 || !PackedBasket.hasLines(basket)) {
-            return basket;
-        }
-        Basket.Builder amended = Bytes.decode(Basket.parser(), basket).toBuilder();
-        for (int line = 0; line < amendment.getQuantitiesCount(); line++) {
-            amended.getLinesBuilder(line).setQuantity(amendment.getQuantities(line));
-        }
-        if (amendment.hasAdjustments()) {
-            amended.setAdjustments(amendment.getAdjustments());
-        }
-        if (amendment.hasShipTo()) {
-            amended.setShipTo(amendment.getShipTo());
-        } else if (lacksAddress(amendment)) {
-            amended.clearShipTo();
-        }
-        return amended.build().toByteString();
-    }
-
     public static ByteString basketOf(StoredOrder order) {
-        return appliedTo(order.basket(), order.state().waits.getAmendment());
+        return Baskets.amended(order.basket(), order.state().waits.getAmendment());
     }
 
     /** The same for the steps, which have the order's own. So it is empty unless the order has been amended. */
@@ -55,11 +32,6 @@ public final class Amendments {
         Amendment.Builder rest = amendment.toBuilder().clearShipTo();
         rest.getReceiptsBuilderList().forEach(Amendment.Receipt.Builder::clearAddressDigest);
         return rest.build();
-    }
-
-    /** Whether the order has a new address that is no longer known. */
-    static boolean lacksAddress(Amendment amendment) {
-        return amendment.getAddressId() != 0 && !amendment.hasShipTo();
     }
 
     /** The amendment that the pass of the wait in this place brings, while that awaits its note. */

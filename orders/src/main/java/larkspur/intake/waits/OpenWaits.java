@@ -6,6 +6,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.WaitLists;
 import larkspur.intake.storefront.OrderSearches;
 import larkspur.intake.v1.ListOpenWaits;
 import larkspur.intake.v1.OpenWaitPage;
@@ -66,7 +67,7 @@ public final class OpenWaits {
     }
 
     private static Stream<Wait> openIn(OrderState order) {
-        return Waits.shown(order.waits).stream().filter(wait -> wait.getState() == Wait.State.OPEN);
+        return WaitLists.shown(order.waits).stream().filter(wait -> wait.getState() == Wait.State.OPEN);
     }
 
     /** A shift takes only the low five bits of its distance. */

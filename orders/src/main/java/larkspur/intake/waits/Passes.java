@@ -9,11 +9,14 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Wishes;
+import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Authorship;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
-import larkspur.intake.storefront.Storefront;
+import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Pass;
 import larkspur.intake.v1.PassWait;
@@ -28,7 +31,8 @@ import larkspur.intake.v1.Wait;
 public final class Passes {
     private Passes() {}
 
-    public static Reply.Builder answer(StoredOrder order, Request whole) {
+    public static Reply.Builder answer(StoredOrder order, KeyedTry attempt) {
+        Request whole = attempt.request();
         PassWait request = whole.getPassWait();
         // The timer may be behind.
         Timeouts.endDueWaits(order);
@@ -37,7 +41,7 @@ public final class Passes {
         if (wait != null && whole.getWished() && wait.getState() == Wait.State.PASSED) {
             return accepted(request, order.show());
         }
-        if (wait == null || order.state().isFinal() || Shortages.isHidden(wait)) {
+        if (wait == null || order.state().isFinal() || WaitLists.isHidden(wait)) {
             return outcome(request, order.show()).setRepeated(!whole.getWished());
         }
         // Each amendment builds on the one before, and a shortage is judged by the latest.
@@ -51,7 +55,7 @@ public final class Passes {
         if (isJudged(request)) {
             AmendingPass amending = new AmendingPass(request);
             Optional<Reply.Builder> refusal =
-                    amending.refusal(order, wait).or(() -> RefusalFence.challenge(order.tx(), whole));
+                    amending.refusal(order, wait).or(() -> RefusalFence.challenge(order.tx(), attempt));
             if (refusal.isPresent()) {
                 return refusal.get();
             }
@@ -74,8 +78,7 @@ public final class Passes {
     public static Reply.Builder outcome(PassWait request, Order order) {
         Optional<Wait> wait = named(request.getName(), order.getWaitsList());
         if (wait.isEmpty() && PackedBasket.hasLines(order.getBasket())) {
-            return Storefront.refuse(
-                    request.getName().equals(Gates.SHORTAGE) ? Refusal.NO_SHORTAGE : Refusal.NO_SUCH_WAIT);
+            return Refusals.of(request.getName().equals(Gates.SHORTAGE) ? Refusal.NO_SHORTAGE : Refusal.NO_SUCH_WAIT);
         }
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
@@ -84,15 +87,15 @@ public final class Passes {
         // as a repeat.
         boolean amended = request.hasAmendment()
                 && new AmendingPass(request).isPartOf(order.getAmendment())
-                && !Amendments.lacksAddress(order.getAmendment());
+                && !Baskets.lacksAddress(order.getAmendment());
         return passed && (amended || order.getStatus() != Status.CANCELLED)
                 ? accepted(request, order)
-                : Storefront.refuse(Refusal.WAIT_CLOSED);
+                : Refusals.of(Refusal.WAIT_CLOSED);
     }
 
     private static Reply.Builder accepted(PassWait request, Order order) {
         return request.hasAmendment() && !new AmendingPass(request).isPartOf(order.getAmendment())
-                ? Storefront.refuse(Refusal.WAIT_PASSED)
+                ? Refusals.of(Refusal.WAIT_PASSED)
                 : Reply.newBuilder().setOrder(order);
     }
 

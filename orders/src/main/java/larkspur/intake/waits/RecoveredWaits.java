@@ -7,6 +7,7 @@ import larkspur.events.Operation;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.ShortLines;
 import larkspur.events.v1.Step;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Ledger;
@@ -53,7 +54,7 @@ public final class RecoveredWaits {
     /** No goods are booked for an address that has been lost, or from a reservation whose units are unknown. */
     public static boolean canGoOn(StoredOrder order, Ledger ledger) {
         return ledger.standing(Effect.BOOKING).isPresent()
-                || (!Amendments.lacksAddress(order.state().waits.getAmendment())
+                || (!Baskets.lacksAddress(order.state().waits.getAmendment())
                         && ledger.made(Effect.RESERVATION).stream()
                                 .allMatch(verdict -> tellsWhatItHolds(order, verdict)));
     }

@@ -1,10 +1,9 @@
 package larkspur.intake.waits;
 
-import larkspur.events.Gates;
 import larkspur.events.PackedBasket;
 import larkspur.events.ShortLines;
-import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Wait;
 
 /**
@@ -18,17 +17,8 @@ public final class Shortages {
     public static void reserved(StoredOrder order, String shortLines) {
         Waits.change(
                 order,
-                wait -> isHidden(wait) && wait.getState() == Wait.State.AHEAD,
+                wait -> WaitLists.isHidden(wait) && wait.getState() == Wait.State.AHEAD,
                 wait -> wait.setShortLines(ShortLines.checked(shortLines, PackedBasket.of(order.basket())))
                         .setState(shortLines.isEmpty() ? Wait.State.PASSED : Wait.State.AHEAD));
-    }
-
-    public static boolean isHidden(Wait wait) {
-        return Gates.isShortage(wait.getTerms()) && wait.getShortLines().isEmpty();
-    }
-
-    /** Empty unless the warehouse has reserved only a part. */
-    public static String shortLinesOf(OrderState order) {
-        return order.hasWaits() ? order.waits.getWaitsList().getLast().getShortLines() : "";
     }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import larkspur.events.OrderEvent.BookingWanted;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.ReservationWanted;
@@ -100,18 +99,6 @@ public final class Waits {
             }
         }
         return Step.PAYMENT;
-    }
-
-    /** The list as readers see it. */
-    public static List<Wait> shown(WaitList list) {
-        return Stream.concat(
-                        list.getWaitsList().stream(),
-                        Stream.of(list.getPayment().getWait()).filter(Wait::hasTerms))
-                .filter(wait -> !Shortages.isHidden(wait))
-                .map(wait -> wait.getState() == Wait.State.PASSED || wait.getState() == Wait.State.CLOSED
-                        ? wait
-                        : wait.toBuilder().clearEnd().build())
-                .toList();
     }
 
     /** The list as an erasure leaves it. */

@@ -16,7 +16,6 @@ import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
-import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.OrderAction;
 import larkspur.intake.v1.OrderRow;
@@ -257,7 +256,7 @@ class OrderLayoutTest {
         return switch (initial) {
             case null ->
                 new Renewal(
-                        List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true)),
+                        List.of(Trouble.letter(Step.STOCK, Reason.HOLD_EXPIRED, true)),
                         List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY));
             case Boolean flag -> !flag;
             case Integer _ -> Integer.MAX_VALUE;
@@ -271,7 +270,7 @@ class OrderLayoutTest {
                         .filter(other -> !other.equals(value))
                         .findFirst()
                         .orElseThrow();
-            case List<?> _ -> List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true));
+            case List<?> _ -> List.of(Trouble.letter(Step.STOCK, Reason.HOLD_EXPIRED, true));
             default -> throw new AssertionError("no sample for " + field);
         };
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import larkspur.intake.feed.Sequences;
+import larkspur.intake.orders.Versions;
 import org.junit.jupiter.api.Test;
 
 class VersionsTest {

@@ -20,7 +20,7 @@ import larkspur.events.PackedBasket;
 import larkspur.feed.Destination;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.Sink;
-import larkspur.intake.changes.PersonalData;
+import larkspur.intake.orders.Baskets;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.SeenOrder;
@@ -293,7 +293,7 @@ final class Topic implements Plant {
 
     private static FeedEvent withoutMetadata(FeedEvent event) {
         return event.toBuilder()
-                .setBasket(PersonalData.removedFrom(event.getBasket()))
+                .setBasket(Baskets.withoutPersonalData(event.getBasket()))
                 .build();
     }
 

@@ -1,4 +1,4 @@
-package larkspur.intake.recovery;
+package larkspur.intake.orders;
 
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.Transaction;

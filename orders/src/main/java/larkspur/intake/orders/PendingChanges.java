@@ -1,9 +1,8 @@
-package larkspur.intake.changes;
+package larkspur.intake.orders;
 
 import java.util.List;
 import larkspur.events.Decision;
 import larkspur.events.v1.Refund;
-import larkspur.intake.orders.OrderState;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PendingChange.Kind;
 import larkspur.intake.v1.Shipment;
@@ -40,7 +39,7 @@ public final class PendingChanges {
         for (Refund refund : state.refunds) {
             view.addRefunds(refund.toBuilder()
                     .clearParkedKey()
-                    .setStatus(Refunds.isOpen(refund) ? Refund.Status.PENDING : refund.getStatus()));
+                    .setStatus(RefundLists.isOpen(refund) ? Refund.Status.PENDING : refund.getStatus()));
         }
         for (Refund refund : wishedRefunds(state)) {
             view.addPendingChangesBuilder().setKind(Kind.REFUND).setRefund(refund.getId());
@@ -57,6 +56,6 @@ public final class PendingChanges {
     }
 
     private static List<Refund> wishedRefunds(OrderState state) {
-        return state.refunds.stream().filter(Refunds::isWished).toList();
+        return state.refunds.stream().filter(RefundLists::isWished).toList();
     }
 }
