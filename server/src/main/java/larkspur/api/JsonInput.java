@@ -37,6 +37,9 @@ final class JsonInput {
         private final byte[][] quotedNames;
 
         private Shape(List<String> names, int required, boolean nullIsAbsent) {
+            if (names.size() > Long.SIZE) {
+                throw new IllegalArgumentException("A shape has one bit of a long for each field: " + names);
+            }
             this.names = names;
             this.required = required;
             this.nullIsAbsent = nullIsAbsent;
@@ -102,23 +105,23 @@ final class JsonInput {
     void object(Shape shape, Consumer<String> field) {
         expectType('{', "an object");
         in.advance();
-        int seen = 0;
+        long seen = 0;
         while (hasEntry('}', seen == 0)) {
             int index = name(shape, seen);
             if (index < 0) {
                 throw invalid("is not a known field; here they are " + String.join(", ", shape.names));
             }
-            if ((seen & (1 << index)) != 0) {
+            if ((seen & (1L << index)) != 0) {
                 throw invalid("is given twice");
             }
-            seen |= 1 << index;
+            seen |= 1L << index;
             in.expect(':');
             token++;
             if (index < shape.required || !shape.nullIsAbsent || !skipsNull()) {
                 field.accept(shape.names.get(index));
             }
         }
-        int firstMissing = Integer.numberOfTrailingZeros(~seen);
+        int firstMissing = Long.numberOfTrailingZeros(~seen);
         if (firstMissing < shape.required) {
             throw faults().missing(token, shape.names.get(firstMissing));
         }
@@ -295,9 +298,9 @@ final class JsonInput {
     }
 
     /** Returns the name's index in the shape, or -1. Fields mostly come in the shape's order, so the search starts there. */
-    private int name(Shape shape, int seen) {
+    private int name(Shape shape, long seen) {
         in.peek();
-        for (int i = Integer.numberOfTrailingZeros(~seen); i < shape.quotedNames.length; i++) {
+        for (int i = Long.numberOfTrailingZeros(~seen); i < shape.quotedNames.length; i++) {
             if (in.skip(shape.quotedNames[i])) {
                 return i;
             }

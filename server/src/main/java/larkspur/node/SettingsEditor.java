@@ -176,7 +176,8 @@ record SettingsEditor(
                     live,
                     requester.hasSecret(),
                     option -> texts.getOrDefault(named(option.flag), live.text(option))
-                            .strip());
+                            .strip(),
+                    option -> texts.containsKey(named(option.flag)));
             next = parser.parse();
             stored = parser.storedTexts(next, clusterVersion());
             int shards = directory.clusterMap().shardMap().count();

@@ -21,12 +21,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.api.Keys;
 import larkspur.api.StaffSettings;
 import larkspur.archive.StoreAddress;
 import larkspur.feed.FeedSettings;
 import larkspur.feed.ProducerSettings;
+import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Durations;
 import larkspur.platform.Feature;
 import larkspur.tracing.Collector;
@@ -36,8 +38,14 @@ import larkspur.tracing.Collector;
  *
  * @param asFounder whether the caller has the cluster's secret
  * @param text each option's new value, or its present one
+ * @param isGiven whether the request names the option
  */
-record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Function<ClusterOption, String> text) {
+record SettingsParser(
+        NodeSettings own,
+        LiveSettings live,
+        boolean asFounder,
+        Function<ClusterOption, String> text,
+        Predicate<ClusterOption> isGiven) {
     /** Too many to guess over a network, even if they are only hexadecimal digits. */
     private static final int SHORTEST_NEW_KEY = 16;
 
@@ -132,11 +140,19 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                         || !isChanged(ClusterOption.FEED_PROPERTIES)
                         || !ProducerSettings.hasConfigProviders(text.apply(ClusterOption.FEED_PROPERTIES)),
                 "--feed-properties may name config.providers only if the change is made with the cluster's secret, since those can read any file of a node");
-        return FeedOptions.checked(
+        FeedSettings feed = FeedOptions.checked(
                 text.apply(ClusterOption.FEED),
                 text.apply(ClusterOption.FEED_TOPIC),
                 text.apply(ClusterOption.FEED_PROPERTIES),
                 text.apply(ClusterOption.FEED_SECRET));
+        if (feed.mode() == FeedMode.ON
+                && !feed.isWebhook()
+                && feed.properties().contains("sasl.")
+                && !List.of(live.feed().brokers().split(","))
+                        .containsAll(List.of(feed.brokers().split(",")))) {
+            requireGivenAnew(ClusterOption.FEED_PROPERTIES, ClusterOption.FEED);
+        }
+        return feed;
     }
 
     /** Every setting's value as it is stored. It throws as {@link #parse} does. */
@@ -175,13 +191,27 @@ record SettingsParser(NodeSettings own, LiveSettings live, boolean asFounder, Fu
                 ? Checks.url("--otlp-endpoint", endpoint)
                 : Checks.privateUrl("--otlp-endpoint", endpoint);
         Checks.require(url.getRawQuery() == null, "--otlp-endpoint may have no query");
+        if (!collector.headersByName().isEmpty()
+                && !collector.endpoint().equals(live.text(ClusterOption.OTLP_ENDPOINT))) {
+            requireGivenAnew(ClusterOption.OTLP_HEADERS, ClusterOption.OTLP_ENDPOINT);
+        }
         return collector;
     }
 
-    private static void requireVersion(
+    /** A stored secret that no request can read must not be sent to an address that a request has chosen. */
+    private void requireGivenAnew(ClusterOption secret, ClusterOption address) {
+        Checks.require(
+                isGiven.test(secret),
+                "%s must be given along with a new %s and may be empty, since the stored value was meant for the former address",
+                secret.flag,
+                address.flag);
+    }
+
+    /** A restore to before a raise keeps the later settings. Those may stay and change, or they would block every other change. */
+    private void requireVersion(
             Map<ClusterOption, String> stored, ClusterOption option, Feature feature, int clusterVersion) {
         Checks.require(
-                "".equals(stored.get(option)) || feature.isOnAt(clusterVersion),
+                "".equals(stored.get(option)) || !live.text(option).isEmpty() || feature.isOnAt(clusterVersion),
                 "%s needs cluster version %d. Upgrade every node, and raise the version first",
                 option.flag,
                 feature.firstVersion());

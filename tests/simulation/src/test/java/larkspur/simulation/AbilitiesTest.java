@@ -98,15 +98,19 @@ class AbilitiesTest {
     }
 
     private static Topology.Result raise(Shop shop) {
+        return change(shop, "cluster_version", "6");
+    }
+
+    static Topology.Result change(Shop shop, String setting, String value) {
         Fleet fleet = shop.world.fleet;
         return shop.world.insist(
-                "the raise",
+                "a change of " + setting,
                 then -> fleet.cluster()
                         .process(0)
                         .loop()
                         .execute(() -> fleet.node(0)
                                 .cluster()
                                 .settingsAccess()
-                                .change(Map.of("cluster_version", "6"), SettingsAccess.Requester.UNNAMED, then)));
+                                .change(Map.of(setting, value), SettingsAccess.Requester.UNNAMED, then)));
     }
 }
