@@ -3,10 +3,10 @@ package larkspur.archive;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
@@ -33,7 +33,9 @@ public final class StoreWorker {
     private final Loop loop;
     private StoreThreads threads;
     /** For each piece of work that has not ended, what tells its caller that it has failed. */
-    private final Set<Runnable> open = new LinkedHashSet<>();
+    private final Map<Long, Runnable> open = new LinkedHashMap<>();
+
+    private long lastNumber;
 
     private final String consequence;
     private long failures;
@@ -59,16 +61,17 @@ public final class StoreWorker {
         promptStore = store;
     }
 
-    private void watch(Runnable work, Duration waited) {
+    /** It knows the work only by its number, since the caller's callback may hold a large file, which must go when the work ends. */
+    private void watch(long work, Duration waited) {
         loop.schedule(
                 PATIENCE,
-                () -> promptStore.get().filter(_ -> open.contains(work)).ifPresent(store -> {
+                () -> promptStore.get().filter(_ -> open.containsKey(work)).ifPresent(store -> {
                     complain("%s has not answered for %d s".formatted(store, waited.toSeconds()));
                     Objects.requireNonNull(remounts)
                             .noteHang(
                                     store,
                                     waited,
-                                    () -> open.contains(work)
+                                    () -> open.containsKey(work)
                                             && promptStore.get().isPresent());
                     watch(work, waited.plus(PATIENCE));
                 }));
@@ -76,20 +79,20 @@ public final class StoreWorker {
 
     /** Calls back on the loop, with nothing if the work failed. */
     public <T> void run(Work<T> work, Consumer<Optional<T>> then) {
-        Runnable fail = () -> then.accept(Optional.empty());
-        open.add(fail);
-        promptStore.get().ifPresent(_ -> watch(fail, PATIENCE));
+        long number = ++lastNumber;
+        open.put(number, () -> then.accept(Optional.empty()));
+        promptStore.get().ifPresent(_ -> watch(number, PATIENCE));
         threads.execute(() -> {
             try {
                 T result = work.run();
                 loop.execute(() -> {
-                    if (open.remove(fail)) {
+                    if (open.remove(number) != null) {
                         then.accept(Optional.of(result));
                     }
                 });
             } catch (IOException | RuntimeException | LinkageError | StorageFailure e) {
                 loop.execute(() -> {
-                    if (open.remove(fail)) {
+                    if (open.remove(number) != null) {
                         complain(e instanceof NoSuchFileException lost ? lost.getFile() + " is missing" : e.toString());
                         then.accept(Optional.empty());
                     }
@@ -101,7 +104,7 @@ public final class StoreWorker {
     /** Stops waiting for a store that may hang for good. Its work counts as failed, though it may still take effect there. */
     void leaveStore() {
         threads = threads.fresh();
-        open.forEach(loop::execute);
+        open.values().forEach(loop::execute);
         open.clear();
     }
 
