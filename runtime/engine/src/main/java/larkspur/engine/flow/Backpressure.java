@@ -2,6 +2,7 @@ package larkspur.engine.flow;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import larkspur.replication.Store;
@@ -22,6 +23,9 @@ public final class Backpressure {
 
     private final Store store;
 
+    /** Whether the store's term still lasts. */
+    private final BooleanSupplier isCurrent;
+
     /** What the open entry will gain when it is sealed. */
     private final LongSupplier unsealedBytes;
 
@@ -30,7 +34,9 @@ public final class Backpressure {
     private final Queue<Runnable> waiting = new ArrayDeque<>();
 
     /** @param shares how many times the limit this kind of work may fill, so that it goes on while lesser work waits */
-    public Backpressure(Store store, LongSupplier unsealedBytes, IntSupplier groupsLed, int shares) {
+    public Backpressure(
+            Store store, BooleanSupplier isCurrent, LongSupplier unsealedBytes, IntSupplier groupsLed, int shares) {
+        this.isCurrent = isCurrent;
         this.unsealedBytes = unsealedBytes;
         this.shares = shares;
         this.store = store;
@@ -62,8 +68,11 @@ public final class Backpressure {
         return waiting.size() >= BACKED_UP;
     }
 
-    /** Runs the task now, or after enough has committed. It is dropped if the term ends first. */
+    /** Runs the task now, or after enough has committed. It is dropped if the term has ended, or ends first. */
     public void whenRoom(Runnable task) {
+        if (!isCurrent.getAsBoolean()) {
+            return;
+        }
         if (isFlowing()) {
             task.run();
             return;

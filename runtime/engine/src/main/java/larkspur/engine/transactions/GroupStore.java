@@ -26,8 +26,8 @@ public final class GroupStore {
         this.fence = fence;
         this.afterTransaction = afterTransaction;
         this.slots = new Slots(store, this::requestSeal);
-        this.backpressure = new Backpressure(store, slots::unsealedBytes, groupsLed, 1);
-        this.onSmallRequests = new Backpressure(store, slots::unsealedBytes, groupsLed, 2);
+        this.backpressure = new Backpressure(store, this::isCurrent, slots::unsealedBytes, groupsLed, 1);
+        this.onSmallRequests = new Backpressure(store, this::isCurrent, slots::unsealedBytes, groupsLed, 2);
     }
 
     /** A service's tables outside any transaction, also before it has started. Its cells must not be used through these. */
