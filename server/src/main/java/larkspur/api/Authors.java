@@ -38,8 +38,9 @@ final class Authors {
         return role + ":" + name;
     }
 
+    /** Persian and Indic names are spelt with the two invisible joiners. */
     static boolean isName(String name) {
-        return !name.isBlank() && name.length() <= LONGEST_NAME && name.matches("\\P{C}+");
+        return !name.isBlank() && name.length() <= LONGEST_NAME && name.matches("[\\P{C}\\u200C\\u200D]+");
     }
 
     /** Clients send a header's letters as UTF-8 or as Latin-1, and hardly any name in the latter is valid in the former. */

@@ -124,6 +124,11 @@ final class Call {
         return Optional.ofNullable(member);
     }
 
+    /** False for a member of staff who may only change orders. A change's answer would otherwise show them any order. */
+    boolean mayReadOrders() {
+        return member == null || Scopes.allow(member, Scopes.READ);
+    }
+
     void markAsCustomers() {
         customers = true;
     }

@@ -1,6 +1,7 @@
 package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import java.security.MessageDigest;
 import java.time.InstantSource;
@@ -9,11 +10,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import larkspur.api.AcceptedKeys.Freshness;
+import larkspur.transport.Headers;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a request through to its route if its key or token allows that. */
 final class Guard {
     private static final String SCHEME = "Bearer ";
+    private static final String JSON = "application/json";
+    /** What tells of the nodes, and nothing of orders. */
+    private static final Set<String> READ_FOR_REPAIR =
+            Set.of("cluster", "health", "latency", "me", "nodes", "recovery", "settings", "shards", "topology");
+
     private static final String OUT_OF_TOUCH =
             "This node has heard from no leader lately, so it can't tell which keys are the cluster's.";
 
@@ -98,12 +105,27 @@ final class Guard {
         if (!route.name().equals(CallerEndpoint.ROUTE)) {
             Scopes.require(member, needed);
         }
-        // An authenticating proxy adds the token to whatever comes with its cookie, so another site could send a form.
-        String site = call.headers().get("sec-fetch-site");
-        if (!route.method().equals("GET") && site != null && !site.equals("same-origin")) {
-            throw forbidden("A page of another site may change nothing with a token of the staff.");
+        if (!route.method().equals("GET")) {
+            requireOwnSite(call.headers());
         }
         call.markAsStaffs(member);
+    }
+
+    /**
+     * An authenticating proxy adds the token to whatever comes with its cookie, so another site could send a form. Over plain HTTP a browser
+     * tells only the page's origin, and a proxy may have replaced the host to compare that with. But it lets another site's page send JSON
+     * with cookies only after a preflight that allows them, which no node does.
+     */
+    private static void requireOwnSite(Headers headers) {
+        String site = headers.get("sec-fetch-site");
+        if (site != null && !site.equals("same-origin")) {
+            throw forbidden("A page of another site may change nothing with a token of the staff.");
+        }
+        String type = requireNonNullElse(headers.get("content-type"), "");
+        if (site == null && headers.get("origin") != null && !type.regionMatches(true, 0, JSON, 0, JSON.length())) {
+            throw forbidden("Over plain HTTP, a page must send a change with Content-Type: " + JSON
+                    + ", so that it can be told from another site's form.");
+        }
     }
 
     /** Stops a request that has passed {@link #check}, if its key may have been replaced while this node could not hear of it. */
@@ -118,7 +140,7 @@ final class Guard {
     private static boolean servesRepair(Route route) {
         String subject = route.segments().get(2);
         return route.method().equals("GET")
-                ? !Set.of("customers", "orders").contains(subject)
+                ? READ_FOR_REPAIR.contains(subject)
                 : Set.of("nodes", "settings", "shards").contains(subject);
     }
 

@@ -127,6 +127,14 @@ final class OrderJson {
         return json.raw('\n');
     }
 
+    /** What a change has led to, for a caller who may not read the order. */
+    JsonBuffer statusOf(Order order) {
+        json.clear().raw(ID).string(order.getId());
+        json.raw(CUSTOMER).string(order.getCustomer());
+        json.raw(VERSION).number(order.getVersion());
+        return json.raw(STATUS.of(order.getStatus())).raw(END_OF_PAGE);
+    }
+
     JsonBuffer of(Refund refund) {
         json.clear();
         refund(refund);

@@ -8,6 +8,8 @@ final class Scopes {
     /** Needed beside the scope of the pass, so that whoever reviews orders can't send their goods elsewhere. */
     static final String AMEND = "amend";
 
+    static final String READ = "read";
+
     private static final String ORDER = "POST /v1/customers/{customer}/orders/{id}/";
 
     private Scopes() {}
@@ -17,14 +19,18 @@ final class Scopes {
             case ORDER + "refunds" -> "refund";
             case ORDER + "cancel" -> "cancel";
             case ORDER + "waits/{name}/pass", ORDER + "waits/{name}/wake" -> "pass:" + call.waitName();
-            // Addresses of stores and webhooks may hold secrets.
+            // A webhook's address may hold a secret.
             case "GET " + SettingsEndpoints.PATH -> OPERATE;
-            default -> route.method().equals("GET") ? "read" : OPERATE;
+            default -> route.method().equals("GET") ? READ : OPERATE;
         };
     }
 
+    static boolean allow(StaffTokens.Member member, String needed) {
+        return member.scopes().contains(needed) || member.scopes().contains(OPERATE);
+    }
+
     static void require(StaffTokens.Member member, String needed) {
-        if (!member.scopes().contains(needed) && !member.scopes().contains(OPERATE)) {
+        if (!allow(member, needed)) {
             throw new Problem(
                             403,
                             "forbidden",

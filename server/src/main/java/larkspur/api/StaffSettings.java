@@ -3,13 +3,18 @@ package larkspur.api;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import java.text.ParseException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Whose tokens name the company's staff. With no keys, none are accepted.
@@ -22,6 +27,10 @@ public record StaffSettings(String issuer, String audience, String jwks, String 
 
     private static final int MOST_CHARACTERS = 64_000;
     private static final int SHORTEST_RSA_BITS = 2048;
+    private static final Set<String> PRIVATE_PARTS = Set.of("d", "p", "q", "k", "priv");
+    /** The library would refuse a key for a flaw in any other part. Release 0.6.0 finds a key by its thumbprint. */
+    private static final Set<String> USED_PARTS =
+            Set.of("kty", "kid", "use", "alg", "n", "e", "crv", "x", "y", "x5t#S256");
 
     /**
      * The settings as they are stored. The same keys give the same text, so a job that sends them every hour changes nothing.
@@ -40,13 +49,10 @@ public record StaffSettings(String issuer, String audience, String jwks, String 
         require(
                 !audience.isEmpty(),
                 "--staff-audience is needed beside the keys, or a token for any other application would pass");
-        List<JWK> keys = keysIn(text);
         require(
-                keys.stream().noneMatch(JWK::isPrivate),
+                entriesOf(text).flatMap(key -> key.keySet().stream()).noneMatch(PRIVATE_PARTS::contains),
                 "--staff-jwks holds a private or shared key. Give only the public keys");
-        List<JWK> usable = keys.stream()
-                .filter(key -> key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
-                .filter(key -> key instanceof ECKey || (key instanceof RSAKey && key.size() >= SHORTEST_RSA_BITS))
+        List<JWK> usable = keysIn(text).stream()
                 .sorted(Comparator.comparing(JWK::toJSONString))
                 .toList();
         require(
@@ -63,9 +69,35 @@ public record StaffSettings(String issuer, String audience, String jwks, String 
                 .collect(Collectors.joining(","));
     }
 
+    /** Those that can check a token. Any other is skipped, as RFC 7517 asks, since it must not stop the withdrawal of a key. */
     static List<JWK> keysIn(String jwks) {
+        return jwks.isEmpty()
+                ? List.of()
+                : entriesOf(jwks).flatMap(entry -> usableKeyOf(entry).stream()).toList();
+    }
+
+    private static Optional<JWK> usableKeyOf(Map<String, Object> entry) {
+        if ((entry.get("use") instanceof String use && !use.equals("sig"))
+                || (entry.get("use") == null
+                        && entry.get("key_ops") instanceof List<?> operations
+                        && !operations.contains("verify")
+                        && !operations.contains("sign"))) {
+            return Optional.empty();
+        }
+        Map<String, Object> parts = new HashMap<>(entry);
+        parts.keySet().retainAll(USED_PARTS);
         try {
-            return jwks.isEmpty() ? List.of() : JWKSet.parse(jwks).getKeys();
+            return Optional.of(JWK.parse(parts))
+                    .filter(key -> key instanceof ECKey || (key instanceof RSAKey && key.size() >= SHORTEST_RSA_BITS));
+        } catch (ParseException | RuntimeException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static Stream<Map<String, Object>> entriesOf(String jwks) {
+        try {
+            return Stream.of(JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(jwks), "keys"))
+                    .filter(Objects::nonNull);
         } catch (ParseException | RuntimeException _) {
             throw new IllegalArgumentException(
                     "--staff-jwks must be a JWK Set, like {\"keys\": [...]}, as the identity provider's jwks_uri serves it");

@@ -1,29 +1,28 @@
 package larkspur.api;
 
+import static larkspur.api.TokenClaims.invalid;
+
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
-import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.crypto.RSASSAVerifier;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies the tokens that the company's identity provider signs for its staff. No message quotes any part of one. */
 final class StaffTokens {
@@ -40,9 +39,16 @@ final class StaffTokens {
     /** Identity providers differ in where they put what an application has been granted. */
     private static final List<String> SCOPE_CLAIMS = List.of("scope", "scp", "roles", "permissions");
 
+    private static final List<String> CLAIMS = Stream.concat(
+                    Stream.of("iss", "aud", "exp", "nbf"), SCOPE_CLAIMS.stream())
+            .toList();
+
+    /** A media type, whose prefix may be left out. */
+    private static final Pattern TYPE = Pattern.compile("(?i)(application/)?(at\\+)?jwt");
+
     private final StaffSettings settings;
     private final InstantSource clock;
-    private final DefaultJWTProcessor<SecurityContext> signatures = new DefaultJWTProcessor<>();
+    private final List<JWK> keys;
     /** The one that was used longest ago comes first. */
     private final LinkedHashMap<String, Member> verified = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -52,14 +58,7 @@ final class StaffTokens {
     StaffTokens(StaffSettings settings, InstantSource clock) {
         this.settings = settings;
         this.clock = clock;
-        Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
-        algorithms.addAll(JWSAlgorithm.Family.EC);
-        signatures.setJWSKeySelector(new JWSVerificationKeySelector<>(
-                algorithms, new ImmutableJWKSet<>(new JWKSet(StaffSettings.keysIn(settings.jwks())))));
-        signatures.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
-                JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/at+jwt"), null));
-        // The claims are judged here, by this node's clock and with a message for each fault.
-        signatures.setJWTClaimsSetVerifier(null);
+        this.keys = StaffSettings.keysIn(settings.jwks());
     }
 
     /** Whether it is for this class to judge. A customer's token is signed with a shared key. */
@@ -96,13 +95,25 @@ final class StaffTokens {
         }
         try {
             SignedJWT jwt = SignedJWT.parse(token);
-            Member member = memberIn(jwt.getJWTClaimsSet());
+            requireKnownKind(jwt.getHeader());
+            Member member = memberIn(jwt);
             requireSigned(jwt);
             return member;
         } catch (Problem problem) {
             throw problem;
         } catch (ParseException | RuntimeException _) {
             throw invalid("must be a well-formed JWT");
+        }
+    }
+
+    /** Other kinds, such as a logout token, are signed with the same keys. */
+    private static void requireKnownKind(JWSHeader header) {
+        if (header.getType() != null
+                && !TYPE.matcher(header.getType().getType()).matches()) {
+            throw invalid("must have JWT or at+jwt as its typ, or none");
+        }
+        if (header.getCriticalParams() != null) {
+            throw invalid("has a crit in its header, and nodes know no extension");
         }
     }
 
@@ -116,22 +127,36 @@ final class StaffTokens {
             throw Problem.unavailable(
                     "This node is being sent many forged tokens, and checks no new one for a second.");
         }
-        try {
-            signatures.process(jwt, null);
-        } catch (BadJOSEException | JOSEException _) {
+        if (keys.stream().noneMatch(key -> hasSigned(key, jwt))) {
             failures++;
             throw invalid("is not signed with one of the keys in staff-jwks, which may be out of date");
         }
     }
 
-    private Member memberIn(JWTClaimsSet claims) {
+    /** A certificate's thumbprint in the header is only a hint, which the key set need not repeat. */
+    private static boolean hasSigned(JWK key, SignedJWT jwt) {
+        JWSHeader header = jwt.getHeader();
+        if ((header.getKeyID() != null && !header.getKeyID().equals(key.getKeyID()))
+                || (key.getAlgorithm() != null && !key.getAlgorithm().equals(header.getAlgorithm()))) {
+            return false;
+        }
+        try {
+            return jwt.verify(key instanceof RSAKey rsa ? new RSASSAVerifier(rsa) : new ECDSAVerifier(key.toECKey()));
+        } catch (JOSEException _) {
+            // The token's algorithm is not for this kind of key.
+            return false;
+        }
+    }
+
+    private Member memberIn(SignedJWT jwt) throws ParseException {
+        String nameClaim = settings.nameClaim().isEmpty() ? "sub" : settings.nameClaim();
+        JWTClaimsSet claims = TokenClaims.of(jwt, nameClaim, CLAIMS);
         if (!settings.issuer().equals(claims.getIssuer())) {
             throw invalid("must have the setting staff-issuer as its iss");
         }
         if (!claims.getAudience().contains(settings.audience())) {
             throw invalid("must have the setting staff-audience in its aud");
         }
-        String nameClaim = settings.nameClaim().isEmpty() ? "sub" : settings.nameClaim();
         if (claims.getExpirationTime() == null
                 || !(claims.getClaim(nameClaim) instanceof String name)
                 || !Authors.isName(name)) {
@@ -139,8 +164,7 @@ final class StaffTokens {
         }
         Set<String> scopes = SCOPE_CLAIMS.stream()
                 .map(claims::getClaim)
-                .<Object>flatMap(claim -> claim instanceof List<?> list ? list.stream() : Stream.ofNullable(claim))
-                .flatMap(text -> Stream.of(String.valueOf(text).split(" ")))
+                .flatMap(StaffTokens::scopesIn)
                 // Case does not matter in a wait's name.
                 .map(scope -> scope.startsWith("pass:") ? WaitsInput.normalized(scope) : scope)
                 .collect(Collectors.toUnmodifiableSet());
@@ -153,7 +177,12 @@ final class StaffTokens {
                 claims.getExpirationTime().toInstant());
     }
 
-    private static Problem invalid(String cause) {
-        return Guard.rejected("unauthorized", "The token " + cause + ".");
+    /** An entry of a list is one name, even with spaces in it. Otherwise a role such as "May operate forklifts" would grant a scope. */
+    private static Stream<String> scopesIn(@Nullable Object claim) {
+        return switch (claim) {
+            case String text -> Stream.of(text.split(" "));
+            case List<?> list -> list.stream().filter(String.class::isInstance).map(String.class::cast);
+            case null, default -> Stream.empty();
+        };
     }
 }

@@ -1,12 +1,12 @@
 package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static larkspur.api.TokenClaims.invalid;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
-import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import java.security.MessageDigest;
@@ -14,9 +14,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies customers' tokens: JWTs that the storefront signs with HS256. No message quotes any part of one. */
@@ -28,8 +26,6 @@ final class Tokens {
     private static final Duration LEEWAY = Duration.ofSeconds(30);
     /** Bounds the parsing that a stranger can cause. The longest customer id takes 4,080 if its signer escapes each character. */
     private static final int MAX_CHARS = 6144;
-    /** The library turns seconds into milliseconds, which would overflow past this. */
-    private static final long LATEST_SECONDS = Long.MAX_VALUE / 2000;
 
     private final List<JWSVerifier> verifiers;
     private final InstantSource clock;
@@ -95,7 +91,7 @@ final class Tokens {
             }
             for (JWSVerifier verifier : verifiers) {
                 if (jwt.verify(verifier)) {
-                    return usedClaims(JSONObjectUtils.parse(jwt.getPayload().toString()));
+                    return TokenClaims.of(jwt, "sub", List.of("aud", "exp", "nbf"));
                 }
             }
             throw invalid("is not signed with one of this cluster's token keys");
@@ -108,38 +104,11 @@ final class Tokens {
         }
     }
 
-    /** The library would also judge the claims that are not used here. */
-    private static JWTClaimsSet usedClaims(Map<String, Object> all) {
-        Map<String, Object> used = new HashMap<>();
-        JWTClaimsSet claims = new JWTClaimsSet.Builder().build();
-        for (String name : List.of("sub", "aud", "exp", "nbf")) {
-            Object value = all.get(name);
-            if (!name.equals("sub") && value instanceof Number time && Math.abs(time.doubleValue()) > LATEST_SECONDS) {
-                throw invalid("has an " + name + " that is out of range. It counts seconds");
-            }
-            // The library would write it out again, 1.10 as "1.1" and a long id rounded, which may be another customer.
-            if (name.equals("sub") && value instanceof Double) {
-                throw invalid("must have a string as its sub, or a whole number below 2^63");
-            }
-            used.put(name, value);
-            try {
-                claims = JWTClaimsSet.parse(used);
-            } catch (ParseException _) {
-                throw invalid("has a value of the wrong type as its " + name);
-            }
-        }
-        return claims;
-    }
-
     private static JWSVerifier verifier(String key) {
         try {
             return new MACVerifier(key);
         } catch (JOSEException tooShort) {
             throw new IllegalArgumentException(tooShort);
         }
-    }
-
-    private static Problem invalid(String cause) {
-        return Guard.rejected("unauthorized", "The token " + cause + ".");
     }
 }

@@ -21,7 +21,8 @@ export async function request(path, options = {}) {
   const { method = "GET", bearer, body, key, known, fencingToken, onRepeat } = options;
   const headers = {
     ...(bearer && { authorization: `Bearer ${bearer}` }),
-    ...(body && { "content-type": "application/json" }),
+    // Also without a body, since it shows a node that the change comes from no other site's form.
+    ...(method !== "GET" && { "content-type": "application/json" }),
     ...(key && { "idempotency-key": key, "fencing-token": fencingToken ?? "0" }),
     ...(known && { "if-none-match": `"${known.version}"` }),
   };

@@ -4,6 +4,7 @@ import static larkspur.node.KeyedCluster.OPERATOR_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -16,12 +17,15 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.transport.Headers;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Tokens of the company's identity provider, on a simulated cluster. */
@@ -91,6 +96,86 @@ class StaffTest {
             assertThat(cluster.get(0, "/v1/me", signed(ec, claims().claim(claim, List.of("refund", "other", "read"))))
                             .text())
                     .contains("{\"by\":\"staff:zoë\",\"scopes\":[\"read\",\"refund\"]}");
+        }
+    }
+
+    @Test
+    void aWordInTheNameOfARoleIsNoScope() throws JOSEException {
+        for (Object roles : List.of(
+                List.of("May operate forklifts"),
+                List.of(Map.of("value", "trainee", "display", "Must not operate anything")),
+                List.of(List.of("no", "operate", "here")),
+                Map.of("denied", "refund operate cancel"))) {
+            assertThat(cluster.get(0, "/v1/me", signed(ec, claims().claim("roles", roles)))
+                            .text())
+                    .contains("\"scopes\":[]");
+        }
+    }
+
+    @Test
+    void aClaimThatWouldBeMisreadIsRefusedByItsName() throws JOSEException {
+        Map<String, Object> odd =
+                Map.of("nbf", 1L << 62, "exp", -9223372036854776L, "sub", 1.10, "cnf", Map.of("jkt", "abc"));
+        for (var claim : odd.entrySet()) {
+            HttpResponse response =
+                    cluster.get(0, "/v1/me", signed(ec, operator().claim(claim.getKey(), claim.getValue())));
+
+            assertThat(response.status()).as(claim.getKey()).isEqualTo(401);
+            assertThat(response.text()).contains(" " + claim.getKey());
+        }
+    }
+
+    @Test
+    void aNameMayHaveAJoiner() throws JOSEException {
+        assertThat(cluster.statuses(List.of(0), signed(ec, operator().subject("علی\u200Cرضا"))))
+                .containsOnly(200);
+    }
+
+    @Test
+    void aHeaderIsJudgedByThePartsThatMatter() throws JOSEException {
+        assertThat(withHeader(header -> header.type(new JOSEObjectType("application/JWT")))
+                        .status())
+                .isEqualTo(200);
+        assertThat(withHeader(header -> header.x509CertSHA256Thumbprint(Base64URL.encode("unlisted")))
+                        .status())
+                .isEqualTo(200);
+        assertThat(withHeader(header -> header.type(new JOSEObjectType("logout+jwt")))
+                        .text())
+                .contains("401", "as its typ");
+        assertThat(withHeader(header -> header.criticalParams(Set.of("x")).customParam("x", 1))
+                        .text())
+                .contains("401", "has a crit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'kty':'EC','use':'enc','crv':'BP-256','x':'AQ','y':'AQ'}",
+                "{'kty':'EC','crv':'BP-256','x':'AQ','y':'AQ'}",
+                "{'kty':'OKP','crv':'Unknown','x':'AQ'}",
+                "{'kty':'RSA','use':'sig','key_ops':['encrypt'],'n':'AQ','e':'AQAB'}",
+                "{'kid':'none'}"
+            })
+    void anOddKeyStopsNoRotation(String odd) throws JOSEException {
+        Map<String, Object> next = ec.toPublicJWK().toJSONObject();
+        next.putAll(Map.of("x5c", List.of("no certificate"), "exp", "soon"));
+        String keys = "{\"keys\":[%s,%s]}"
+                .formatted(odd.replace('\'', '"'), JsonMapper.shared().writeValueAsString(next));
+
+        assertThat(set(Map.of("staff_jwks", keys)).status()).isEqualTo(200);
+        assertThat(cluster.statuses(NODES, signed(rsa, operator()))).containsOnly(401);
+        assertThat(cluster.statuses(NODES, signed(ec, operator()))).containsOnly(200);
+    }
+
+    @Test
+    void aNodeThatIsOutOfTouchTellsOfTheNodesAndNotOfOrders() throws JOSEException {
+        String token = signed(ec, operator());
+        cluster.network().isolate(0);
+        cluster.run(30);
+
+        assertThat(cluster.get(0, "/v1/nodes", token).status()).isEqualTo(200);
+        for (String list : List.of("waits", "refunds?status=failed", "actions", "dead-letters")) {
+            assertThat(cluster.get(0, "/v1/" + list, token).text()).as(list).contains("can't tell which keys");
         }
     }
 
@@ -170,6 +255,29 @@ class StaffTest {
                 .isEqualTo(202);
     }
 
+    /** Over plain HTTP a browser sends no Sec-Fetch-Site. These are the types that a page can send elsewhere without a preflight. */
+    @ParameterizedTest
+    @CsvSource({
+        "application/x-www-form-urlencoded, 403",
+        "multipart/form-data, 403",
+        "text/plain; x=application/json, 403",
+        ", 403",
+        "application/json; charset=utf-8, 202"
+    })
+    void anotherSitesFormChangesNothingOverPlainHttp(String type, int status) throws JOSEException {
+        Headers headers = Headers.of("authorization", "Bearer " + signed(rsa, operator()))
+                .with("origin", "http://wiki.corp.test");
+
+        assertThat(cluster.write(
+                                0,
+                                "POST",
+                                "/v1/nodes/2/resume",
+                                type == null ? headers : headers.with("content-type", type),
+                                "")
+                        .status())
+                .isEqualTo(status);
+    }
+
     @Test
     void theRecordNamesWhoChangedASetting() throws JOSEException {
         set(Map.of("staff_name_claim", "email"));
@@ -218,6 +326,14 @@ class StaffTest {
 
         assertThat(cluster.get(0, "/v1/me", signed(rsa, operator())).text())
                 .contains("401", "needs the setting staff-jwks");
+    }
+
+    private HttpResponse withHeader(UnaryOperator<JWSHeader.Builder> parts) throws JOSEException {
+        SignedJWT token = new SignedJWT(
+                parts.apply(new JWSHeader.Builder(JWSAlgorithm.ES256)).build(),
+                operator().build());
+        token.sign(new ECDSASigner(ec));
+        return cluster.get(0, "/v1/me", token.serialize());
     }
 
     private HttpResponse set(Map<String, String> settings) {
