@@ -26,4 +26,8 @@ An adapter that hangs now gets two such requests from a shard in each call timeo
 ## Why the fix was taken back
 
 With the fix, `FullDiskTest.aRepairLeavesNoDiskShortAndGoesOnOnceThereIsRoom` failed in all three of its cases: after a repair, node 2 had less room than its reserve. The fix touches nothing of disks, so it probably only shifts that run's timing, and a repair can leave a disk just short.
-That was not traced, and the test was left as it is. So the release lacks the fix, which is in `experiments/unfinished/resend-a-lost-request-for-a-fence.patch` with its test. Both faults are [open](../open-bugs.md).
+That was not traced, and the test was left as it is. So the release lacks the fix, which is in commit 3abe7acb's diff with its test. Both faults are [open](../open-bugs.md).
+
+## The fix is back (B80)
+
+A model tester shifted the test's random draws, and it failed without the fix too, in 1 run of 24. The failure was [another bug](refused-snapshot-fills-its-source.md). Both are fixed in 0.7.0, and `SilentWitnessTest` shows this one.
