@@ -2,7 +2,6 @@ package larkspur.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Optional;
@@ -33,7 +32,9 @@ class StoreWorkerTest {
             System.gc();
         }
         assertThat(segment.refersTo(null)).isTrue();
-        Reference.reachabilityFence(simulation);
+        // Its timers must outlive the collections.
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(worker.failures()).isZero();
     }
 
     private static WeakReference<byte[]> store(StoreWorker worker, byte[] segment) {
