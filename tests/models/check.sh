@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -98,6 +98,15 @@ membership() {
   check 0 "$@" -DREPORTED_FLOOR -DFOUNDERS=2
   check 0 "$@" -DREPORTED_FLOOR
   check 0 "$@" -DFOUNDERS=2
+  check 0 "$@"
+}
+
+placement() {
+  model=placement
+  check 1 "$@" -DNO_MACHINES -DNO_ZONES
+  check 1 "$@" -DNO_MACHINES
+  check 1 "$@" -DNO_ZONES
+  check 1 "$@" -DNO_BETTER_LEARNER
   check 0 "$@"
 }
 
@@ -230,6 +239,9 @@ quick() {
   check 0 -DTWIN -DDELETIONS=0 -DWRITES=0
   with_learner 0 -DLEAVERS=0
   check 0 -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12 -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
+  model=placement
+  check 1 -DTARGETS=2 -DNO_MACHINES -DNO_ZONES
+  check 0 -DTARGETS=2
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2
@@ -245,6 +257,7 @@ case "${1:-}" in
   old-folders) shift; old_folders "$@" ;;
   membership) shift; membership "$@" ;;
   stand-in) shift; stand_in "$@" ;;
+  placement) shift; placement "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
   regions) shift; regions "$@" ;;
@@ -253,5 +266,5 @@ case "${1:-}" in
   split) shift; split "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
 esac

@@ -394,7 +394,7 @@ final class DirectoryLeader implements Store.Leader {
     /** @param due the verdicts on the commands that the goals take into account */
     private void move(List<Runnable> due) {
         if (Feature.STAND_INS.isOnAt(ClusterVersion.in(clusterMap.settings()))) {
-            new StandIns(clusterMap, roll::isPresent, node -> !roll.mayBeAlive(node), shortOfDisk)
+            new StandIns(clusterMap, roll::isPresent, node -> !roll.mayBeAlive(node), roll::hasOutlived, shortOfDisk)
                     .steps(goals)
                     .forEach((group, aim) -> aim(clusterMap.groupPlacement(group), aim));
         }

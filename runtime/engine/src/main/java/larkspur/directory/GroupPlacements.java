@@ -91,13 +91,14 @@ public final class GroupPlacements {
                 && voters.containsAll(groupPlacement.getTargetList());
     }
 
-    static Assignment assignmentOf(GroupPlacement groupPlacement) {
+    static Assignment assignmentOf(GroupPlacement groupPlacement, ClusterMap clusterMap) {
         return new Assignment(
                 groupPlacement.getTargetList(),
                 homeOf(groupPlacement),
                 groupPlacement.getPlan(),
                 groupPlacement.getRecorded(),
                 !stillDropped(groupPlacement).isEmpty(),
-                groupPlacement.getStarted());
+                groupPlacement.getStarted(),
+                new Spread(clusterMap, groupPlacement)::allows);
     }
 }

@@ -37,7 +37,20 @@ public record Location(String zone, String machine) {
 
     /** @param nodes one location for each node */
     static long countMachines(Stream<Location> nodes) {
-        List<String> names = nodes.map(Location::machine).toList();
+        return countNames(nodes.map(Location::machine).toList());
+    }
+
+    /** Nodes that name no zone share one only if they share a machine. */
+    static long countZones(Stream<Location> nodes) {
+        List<Location> all = nodes.toList();
+        return countNames(all.stream()
+                        .map(Location::zone)
+                        .filter(zone -> !zone.isEmpty())
+                        .toList())
+                + countMachines(all.stream().filter(node -> node.zone.isEmpty()));
+    }
+
+    private static long countNames(List<String> names) {
         return names.stream().filter(String::isEmpty).count()
                 + names.stream().filter(name -> !name.isEmpty()).distinct().count();
     }

@@ -109,6 +109,11 @@ final class RollCall {
         return heardAtReview.containsKey(node) && silentReviews(node) < ABSENT_REVIEWS;
     }
 
+    /** Whether the node has been heard from since the other came to count as silent. */
+    boolean hasOutlived(int node, int other) {
+        return silentReviews(other) - silentReviews(node) >= ABSENT_REVIEWS;
+    }
+
     /** Also true early in a term, before a node has found this leader. */
     boolean mayBeAlive(int node) {
         return clusterMap.stateOf(node) != NodeRecord.State.GONE && silentReviews(node) < ABSENT_REVIEWS;

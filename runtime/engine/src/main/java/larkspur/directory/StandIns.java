@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.v1.GroupPlacement;
@@ -22,9 +23,14 @@ import larkspur.replication.GroupId;
  *
  * @param present the node has been heard from lately
  * @param silent it has not, although it has had the time
+ * @param outlived the first has been heard from since the second came to count as silent
  */
 record StandIns(
-        ClusterMap clusterMap, Predicate<Integer> present, Predicate<Integer> silent, Set<Integer> shortOfDisk) {
+        ClusterMap clusterMap,
+        Predicate<Integer> present,
+        Predicate<Integer> silent,
+        BiPredicate<Integer, Integer> outlived,
+        Set<Integer> shortOfDisk) {
     /** @param home where the group's copies belong. It differs from the target only while that has a stand-in */
     record Aim(List<Integer> target, List<Integer> home) {
         Aim(List<Integer> target) {
@@ -70,7 +76,7 @@ record StandIns(
                         .anyMatch(node -> silent.test(node)
                                 && group.getTargetList().contains(node)
                                 && isAwaited(node, home, goal));
-        return oneIsAway ? choose(group, staying).map(node -> aim(staying, node, home)) : Optional.empty();
+        return oneIsAway ? choose(group, staying, home).map(node -> aim(staying, node, home)) : Optional.empty();
     }
 
     /** A new leader of the directory has heard from nobody yet, so only a silence or a word changes anything. */
@@ -84,7 +90,7 @@ record StandIns(
         }
         return !silent.test(standIn) && clusterMap.stateOf(standIn) == NodeRecord.State.ACTIVE
                 ? Optional.of(new Aim(group.getTargetList(), home))
-                : choose(group, staying).map(node -> aim(staying, node, home));
+                : choose(group, staying, home).map(node -> aim(staying, node, home));
     }
 
     /** A node that is lost or is leaving is waited for only while no node is there to take its replica. */
@@ -100,8 +106,13 @@ record StandIns(
         return new Aim(target, home);
     }
 
+    /** The nodes of a machine that dies fall silent one after another, up to a heartbeat apart. */
+    private boolean mayHaveDiedWith(int node, int away) {
+        return clusterMap.locationOf(node).sharesMachineWith(clusterMap.locationOf(away)) && !outlived.test(node, away);
+    }
+
     /** The groups of the same two nodes get the same stand-in, so that those have one new peer. Other pairs get others. */
-    private Optional<Integer> choose(GroupPlacement group, List<Integer> staying) {
+    private Optional<Integer> choose(GroupPlacement group, List<Integer> staying, List<Integer> home) {
         List<Location> taken = staying.stream().map(clusterMap::locationOf).toList();
         int turn = staying.stream().mapToInt(node -> node).max().orElseThrow();
         return clusterMap.seats().stream()
@@ -110,6 +121,7 @@ record StandIns(
                 .map(NodeRecord::getNode)
                 .filter(node -> present.test(node) && !shortOfDisk.contains(node) && !staying.contains(node))
                 .filter(node -> taken.stream().noneMatch(clusterMap.locationOf(node)::sharesMachineWith))
+                .filter(node -> home.stream().noneMatch(away -> mayHaveDiedWith(node, away)))
                 .min(Comparator.<Integer>comparingInt(node -> taken.stream()
                                 .mapToInt(clusterMap.locationOf(node)::closenessTo)
                                 .sum())

@@ -1,6 +1,7 @@
 package larkspur.replication;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import larkspur.replication.v1.Membership;
 
 /**
@@ -12,16 +13,23 @@ import larkspur.replication.v1.Membership;
  * @param recorded a membership that the group has committed, which may since have changed
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
+ * @param keepsApart whether a change from the first voters to the second leaves them on enough machines and in enough zones
  */
 public record Assignment(
-        List<Integer> target, List<Integer> home, long plan, Membership recorded, boolean recordPlan, boolean started) {
+        List<Integer> target,
+        List<Integer> home,
+        long plan,
+        Membership recorded,
+        boolean recordPlan,
+        boolean started,
+        BiPredicate<List<Integer>, List<Integer>> keepsApart) {
     public Assignment {
         target = List.copyOf(target);
         home = List.copyOf(home);
     }
 
     public Assignment(List<Integer> target, long plan, Membership recorded, boolean recordPlan, boolean started) {
-        this(target, target, plan, recorded, recordPlan, started);
+        this(target, target, plan, recorded, recordPlan, started, (_, _) -> true);
     }
 
     public Assignment(List<Integer> target, long plan, Membership recorded) {

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -15,6 +16,9 @@ import larkspur.replication.v1.Membership;
  * <p>It leaves no sooner, so that two peers know of every process that passes its gate. If only one did, and lost its disk, a process
  * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
+ * <p>The directory's map trails the group, so a target can come at any step toward an earlier one. Only the leader knows the voters, and so it
+ * takes no step that {@linkplain Assignment#keepsApart crowds them} on a machine or in a zone. tests/models/placement.pml has these steps.
+ *
  * @param silent it has not taken part for a while
  * @param mayJoin it has opened its replica, and knows of these voters' latest processes. One may have started while it was a learner
  * @param caughtUp it is close behind the leader and past its gate
@@ -25,6 +29,13 @@ record MembershipChange(
         Predicate<Integer> silent,
         BiPredicate<Integer, List<Integer>> mayJoin,
         Predicate<Integer> caughtUp) {
+
+    /** What a learner is good for, the best first. A group has one learner, which gives way to a better one. */
+    private enum Use {
+        NEXT_VOTER,
+        STAND_IN,
+        TOO_CLOSE_TO_VOTE
+    }
 
     /** Empty if there is nothing to do, or nothing yet. The result has no position. */
     Optional<Membership> next(Membership now) {
@@ -49,13 +60,17 @@ record MembershipChange(
                 .flatMap(staying -> withEnoughMembers(staying, learners));
         Stream<Membership> promotions = learners.stream()
                 .filter(node -> !spare && caughtUp.test(node) && mayJoin.test(node, voters))
-                .map(node -> of(Stream.concat(voters.stream(), Stream.of(node)).toList(), List.of()));
-        Stream<Membership> additions = withNewLearner(voters).filter(_ -> learners.isEmpty() && !spare);
+                .map(node -> of(with(voters, node), List.of()));
+        Stream<Membership> additions = withNewLearner(voters)
+                .filter(next -> !spare
+                        && learners.stream()
+                                .allMatch(learner ->
+                                        useOf(next.getLearners(0), voters).compareTo(useOf(learner, voters)) < 0));
         Stream<Membership> repetition = Stream.of(of(voters, learners))
                 .filter(_ -> assignment.recordPlan() && assignment.plan() > now.getPlan());
         return Stream.of(removals, promotions, additions, repetition)
                 .flatMap(steps -> steps)
-                .filter(this::couldCommit)
+                .filter(next -> couldCommit(next) && assignment.keepsApart().test(voters, next.getVotersList()))
                 .findFirst();
     }
 
@@ -68,7 +83,19 @@ record MembershipChange(
     private Stream<Membership> withNewLearner(List<Integer> voters) {
         return assignment.target().stream()
                 .filter(node -> !voters.contains(node) && mayJoin.test(node, voters))
+                .sorted(Comparator.comparing(node -> useOf(node, voters)))
                 .map(node -> of(voters, List.of(node)));
+    }
+
+    private Use useOf(int learner, List<Integer> voters) {
+        if (!assignment.keepsApart().test(voters, with(voters, learner))) {
+            return Use.TOO_CLOSE_TO_VOTE;
+        }
+        return assignment.home().contains(learner) ? Use.NEXT_VOTER : Use.STAND_IN;
+    }
+
+    private static List<Integer> with(List<Integer> voters, int node) {
+        return Stream.concat(voters.stream(), Stream.of(node)).toList();
     }
 
     private boolean couldCommit(Membership next) {

@@ -495,9 +495,10 @@ final class Fleet {
     }
 
     private Machine planted(Machine machine) {
+        Network watched =
+                new Tap(machine.network(), (_, _, message) -> VoterWatch.judge(this, machine.node(), message));
         return plant.machine(machine.with(
-                plant.network(machine.node(), machine.network(), machine.loop()),
-                plant.disk(machine.disk(), machine.loop())));
+                plant.network(machine.node(), watched, machine.loop()), plant.disk(machine.disk(), machine.loop())));
     }
 
     private void boot(SimulatedProcess process, Stores stores) {
