@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -177,6 +177,15 @@ split() {
   check 0 "$@"
 }
 
+new_shards() {
+  model=new-shards
+  for rule in NO_WAIT_FOR_MAP NO_WAIT_FOR_STORE RESTORE_FROM_FORK NO_PINNED_PARENT NO_KEEPING KEEP_UNTIL_A_BASE STOP_BY_OWN_CHAIN; do
+    check 1 "$@" "-D$rule"
+  done
+  check 0 "$@" -DNO_BACKUP
+  check 0 "$@"
+}
+
 rollback() {
   model=rollback
   # Each way to forget charges twice by itself: a dropped key, a snapshot of memory, and --forget-lost-orders.
@@ -215,6 +224,9 @@ answered() {
 quick() {
   regions
   founding
+  model=new-shards
+  check 1 -DNO_PINNED_PARENT
+  check 0
   model=lease
   check 1 -DNO_WAIT
   check 0
@@ -264,7 +276,8 @@ case "${1:-}" in
   lease) shift; lease "$@" ;;
   founding) shift; founding "$@" ;;
   split) shift; split "$@" ;;
+  new-shards) shift; new_shards "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; rollback "$@"; answered "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@" ;;
 esac
