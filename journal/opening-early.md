@@ -24,7 +24,7 @@ They were compared by argument.
 - **The list goes with every export.** So the child of a split, a moved replica and a rebuilt one inherit it, and fetch the rest for themselves. No code of splits or snapshots changed.
 - **A read that needs an absent file throws `FileAbsent`,** in the one place where sealed files are opened. A transaction that throws has no effect, so no rule can take the row for missing. A request gets 503, an event is deferred without counting as a failure, and a merge is put off.
 - **Files come in the order of need:** one for which the node's own work waits, the keys and then the orders of shards that are being read, and then the followers'. A file is checked against its name, which is its SHA-256.
-- **No base is begun while files are absent.** Old bases are deleted only behind a newer one, so the files stay in the backup until some replica has had them all.
+- **No base is begun while files are absent.** Old bases are deleted only behind a newer one, so the files stay in the backup until some replica has had them all. That was wrong after a split, and [a parent now waits for its children](bugs/bug-parent-deletes-its-childs-files.md).
 
 ### Recovery was the hard part
 

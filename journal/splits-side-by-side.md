@@ -1,5 +1,7 @@
 # Splits side by side
 
+This was built for release 0.6.0, lost orders, and [was taken back](splits-in-turn.md).
+
 ## The problem
 
 Shards split one at a time, each in about 1.25 s under load, so doubling the 192 shards of twelve machines took four minutes. A split spends that time in three waits: for its calls in flight to end,

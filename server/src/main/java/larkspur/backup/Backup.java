@@ -185,7 +185,7 @@ public final class Backup {
         ship(group);
     }
 
-    /** Holds nothing back unless the cluster has {@code --backup-wait}. */
+    /** Holds no answer back unless the cluster has {@code --backup-wait}. */
     public BackupWait waitOn(Placement placement) {
         return new BackupWait() {
             @Override
@@ -196,6 +196,12 @@ public final class Backup {
             @Override
             public void thenAnswer(StoreId store, Runnable task) {
                 hold(placement.groupOf(store), task, false);
+            }
+
+            @Override
+            public boolean allowsSplit(StoreId store, int child) {
+                Shipper shipper = shippers.get(placement.groupOf(store));
+                return !settings.isOn() || (shipper != null && shipper.allowsSplit(child));
             }
         };
     }
@@ -272,18 +278,6 @@ public final class Backup {
                             .toList();
                 },
                 () -> settings.isOn() && destination == null);
-    }
-
-    /** What splits must wait for, or "". A new shard's backup rests on its parent's at first. */
-    public String holdsSplits() {
-        if (!settings.isOn()) {
-            return "";
-        }
-
-        forgetEndedTerms();
-        return shippers.values().stream().filter(Shipper::isRestorable).count() < led.size()
-                ? "the backup to catch up"
-                : "";
     }
 
     public NodeReport.Backup status() {

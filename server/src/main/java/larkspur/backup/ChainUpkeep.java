@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import larkspur.backup.v1.BaseRef;
@@ -27,6 +28,7 @@ final class ChainUpkeep {
     private final Destination to;
     private final GroupFolder folder;
     private final AbandonedFolders abandoned;
+    private final DependentChildren children;
     private final BackupAge age;
     private long checkedNanos;
     private long deletedNanos;
@@ -36,7 +38,8 @@ final class ChainUpkeep {
     /** Only the check that is running uses it. A term's first starts anywhere, so that short terms don't all read the same parts. */
     private int nextPart = -1;
 
-    ChainUpkeep(Destination to, GroupFolder folder, ShardRange range, BackupAge age) {
+    ChainUpkeep(Destination to, GroupFolder folder, ShardRange range, Map<Integer, String> children, BackupAge age) {
+        this.children = new DependentChildren(folder, Map.copyOf(children));
         this.age = age;
         this.to = to;
         this.abandoned = new AbandonedFolders(folder, range);
@@ -105,22 +108,37 @@ final class ChainUpkeep {
             deletedNanos = to.loop().nanoTime();
             long keptMillis = to.clock().millis() - keep.toMillis();
             long keptAge = age.millis() - keep.toMillis();
-            to.bulk().attempt(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), _ -> {});
+            to.bulk().run(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), heldBack -> {
+                // The child may be about to delete its own files, and each generation would otherwise add a whole
+                // period.
+                if (heldBack.orElse(false)) {
+                    deletedNanos -= LONGEST_BETWEEN_DELETIONS.toNanos();
+                }
+            });
         }
     }
 
-    /** Keeps the latest sound base from before that time and that age, and all that follows it. Whatever a clock says, that is no later than the current base. */
-    private void deleteBefore(long millis, long ageMillis, BaseFolder current) throws IOException {
+    /**
+     * Keeps the latest sound base from before that time and that age, and all that follows it. Whatever a clock says, that is no later than the current base.
+     * Nor is it later than a fork on which a child's backup still rests.
+     *
+     * @return whether a child has kept it from deleting more
+     */
+    private boolean deleteBefore(long millis, long ageMillis, BaseFolder current) throws IOException {
         List<Chain> chains = folder.chains();
         List<BaseFolder> bases = new ArrayList<>();
         for (Chain chain : chains) {
             bases.addAll(chain.bases());
         }
+        boolean heldBack = false;
         for (int index = bases.indexOf(current); index >= 0; index--) {
             Optional<BaseRef> oldestKept = bases.get(index).finished().filter(base -> base.getAtMillis() <= millis);
-            if (oldestKept.isPresent()
-                    && ageOf(oldestKept.get()) <= ageMillis
-                    && mayReplaceOlderFiles(oldestKept.get(), bases.subList(0, index))) {
+            if (oldestKept.isEmpty() || ageOf(oldestKept.get()) > ageMillis) {
+                continue;
+            }
+            if (children.needFilesBefore(oldestKept.get())) {
+                heldBack = true;
+            } else if (mayReplaceOlderFiles(oldestKept.get(), bases.subList(0, index))) {
                 // A base that is still being written shares only what the current one has.
                 Set<String> shared = new HashSet<>();
                 for (BaseFolder kept : bases.subList(index, bases.size())) {
@@ -138,9 +156,10 @@ final class ChainUpkeep {
                 }
                 folder.chain(keptChain).deleteSegmentsBefore(oldestKept.get().getFirstSegment());
                 abandoned.deleteBefore(folder.chain(keptChain));
-                return;
+                break;
             }
         }
+        return heldBack;
     }
 
     /** Reads what the base has added, unless what came before it has been deleted already. Older bases could replace no part that it shares with them. */

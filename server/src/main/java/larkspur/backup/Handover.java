@@ -1,26 +1,31 @@
 package larkspur.backup;
 
+import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalLong;
-import larkspur.archive.StoreWorker;
+import larkspur.backup.v1.ClusterShape;
 import larkspur.replication.LogTail;
 
 /** Finds out, once a term is over, whether later leaders have shipped what it left. */
 final class Handover {
-    private final StoreWorker worker;
+    private final Destination to;
     private final GroupFolder folder;
     private final LogTail tail;
+    private final int lastSplit;
     private OptionalLong left = OptionalLong.empty();
 
     /** What had committed at the first look. That is later than the term's end, and so includes the heir's first entry. */
     private OptionalLong atFirstLook = OptionalLong.empty();
 
-    /** How far the store has been seen to reach. */
+    /** How far a restore has been seen to reach. */
     private long storeIndex;
 
     private boolean looking;
 
-    Handover(StoreWorker worker, GroupFolder folder, LogTail tail) {
-        this.worker = worker;
+    /** @param lastSplit the shard that the group's latest split before this term made, or 0 */
+    Handover(Destination to, GroupFolder folder, LogTail tail, int lastSplit) {
+        this.to = to;
+        this.lastSplit = lastSplit;
         this.folder = folder;
         this.tail = tail;
     }
@@ -46,10 +51,26 @@ final class Handover {
         }
         looking = true;
         atFirstLook = OptionalLong.of(atFirstLook.orElseGet(() -> tail.end().index()));
-        worker.run(folder::syncedLatest, outcome -> {
+        ClusterShape shape = to.shape().get();
+        to.segments().run(() -> restorable(shape), outcome -> {
             looking = false;
             outcome.flatMap(latest -> latest)
                     .ifPresent(latest -> storeIndex = latest.state().getLast().getIndex());
         });
+    }
+
+    /** Blocks. The group's latest state, if the store also has all that a restore needs of other groups to take that. */
+    private Optional<RestorePoint> restorable(ClusterShape shape) throws IOException {
+        Optional<RestorePoint> latest = folder.syncedLatest();
+        if (latest.isEmpty()) {
+            return latest;
+        }
+        RestorePoint point = latest.get();
+        boolean isTaken = OtherGroups.hasFoundAll(point)
+                ? point.state().getStoredSplit() >= lastSplit
+                        || StoredSplits.beside(folder, shape.getShards()).reach(lastSplit)
+                : new OtherGroups(folder, shape, to.restorable(), OtherGroups.PATIENCE_WITH_FIRST_GROUP)
+                        .allow(point.chain().fence().timeline(), lastSplit);
+        return latest.filter(_ -> isTaken);
     }
 }

@@ -21,7 +21,7 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable,
      */
     private static final int MOST_GROUPS_FOR_EACH_NODE_TO_READ = 24;
 
-    private static final Duration PATIENCE_WITH_FIRST_GROUP = Duration.ofMinutes(1);
+    static final Duration PATIENCE_WITH_FIRST_GROUP = Duration.ofMinutes(1);
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
     private static final int WAITED_FOR_A_PAUSE = 30;
@@ -61,7 +61,7 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable,
     }
 
     /** A shard's groups are restored in the latest timeline that all of them have. */
-    private static boolean hasFoundAll(RestorePoint point) {
+    static boolean hasFoundAll(RestorePoint point) {
         return point.state().hasWholeInTimeline()
                 && point.state().getWholeInTimeline() == point.chain().fence().timeline();
     }

@@ -43,6 +43,7 @@ final class Shipper {
     private final BackupAge age;
     private final EndNotes ends;
     private final Handover handover;
+    private final EarlierSplits earlierSplits;
 
     /** The shard that the group's latest split made, or 0. A fork ends the term. */
     private final int lastSplit;
@@ -102,10 +103,12 @@ final class Shipper {
         this.flushes = new Waiters(to.loop());
         this.replies = new Waiters(to.loop());
         this.bases = new BaseWriter(to, group.id(), tail, this::isLive);
-        this.handover = new Handover(to.segments(), folder, tail);
+        this.handover = new Handover(to, folder, tail, lastSplit);
+        this.earlierSplits = new EarlierSplits(to, folder);
         this.age = new BackupAge(to);
         this.ends = new EndNotes(to, group, this::isLive);
-        this.upkeep = new ChainUpkeep(to, folder, group.fence().range(), age);
+        this.upkeep =
+                new ChainUpkeep(to, folder, group.fence().range(), group.fence().children(), age);
         this.coveredNanos = to.loop().nanoTime();
         this.liveNanos = coveredNanos;
         this.beganNanos = coveredNanos;
@@ -129,12 +132,17 @@ final class Shipper {
     }
 
     /** Whether its chain can be restored, if only with the help of its parent's. */
-    boolean isRestorable() {
+    private boolean isRestorable() {
         return isRestorable(stored);
     }
 
     private boolean isRestorable(ChainStateOrBuilder state) {
         return RestorePoint.isRestorable(state) && storedSplit >= lastSplit && whole;
+    }
+
+    /** Whether a restore could take this child of the group, whose backup rests on this chain at first. */
+    boolean allowsSplit(int child) {
+        return earlierSplits.areStoredBefore(child) && isRestorable();
     }
 
     /** See {@link BackupWitness#compare}. */
@@ -609,7 +617,9 @@ final class Shipper {
         release();
         seekSplit();
         seekOthers();
-        if (leavesEntries || !flushes.isEmpty() || replies.anyNeedsMoreThan(promisedIndex)) {
+        // A chain's first segment is empty, and both halves and the next split wait for the one that has the split.
+        boolean owesSplit = nextSegment == 1 && storedSplit < lastSplit;
+        if (leavesEntries || owesSplit || !flushes.isEmpty() || replies.anyNeedsMoreThan(promisedIndex)) {
             advance();
         }
     }

@@ -27,7 +27,11 @@ record StoredSplits(int founded, Points points) {
         // Splits that follow each other closely must not each wait for a further segment of the one before.
         for (int split = shard; split >= founded; split--) {
             Optional<RestorePoint> child = points.latestOf(split);
-            if (split < shard && child.isPresent() && child.get().state().getStoredSplit() >= split) {
+            // A chain that begins afresh names its split before it has seen any, so only one that is whole is a
+            // witness.
+            if (split < shard
+                    && child.filter(OtherGroups::hasFoundAll).isPresent()
+                    && child.get().state().getStoredSplit() >= split) {
                 return true;
             }
             if (child.isEmpty() || !canTake(child.get())) {

@@ -173,12 +173,17 @@ final class ClusterJudge {
                                 .setCount(1)
                                 .setDetail(
                                         "Losing that machine could lose orders. They move apart once three machines have active nodes."));
-        if (nodes.values().stream()
-                .flatMap(Optional::stream)
-                .anyMatch(node -> node.getKnownNodes() > map.nodes().size() || node.getKnownShards() > shards)) {
+        // A node hears of a new shard before the map has it, and such a shard is neither moved nor repaired.
+        int mapped =
+                1 + map.groups().stream().mapToInt(Topology.Group::shard).max().orElse(0);
+        if (shards > mapped
+                || nodes.values().stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(
+                                node -> node.getKnownNodes() > map.nodes().size() || node.getKnownShards() > mapped)) {
             own.raise(
                     Alarm.MAP_OUTDATED,
-                    "The cluster has nodes or shards that the answering node does not know of yet.");
+                    "The cluster has nodes or shards that the answering node's map does not have yet.");
         }
     }
 

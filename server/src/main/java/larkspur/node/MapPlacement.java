@@ -3,7 +3,6 @@ package larkspur.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.Directory;
 import larkspur.directory.GroupPlacements;
@@ -18,14 +17,12 @@ final class MapPlacement implements Placement {
 
     private final ClusterSettings settings;
     private final ClusterMap clusterMap;
-    private final IntSupplier forkedShards;
     private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private final Map<Integer, List<Integer>> sharing = new HashMap<>();
     private long version;
     private ShardMap heard;
 
-    MapPlacement(ClusterSettings settings, ClusterMap clusterMap, IntSupplier forkedShards) {
-        this.forkedShards = forkedShards;
+    MapPlacement(ClusterSettings settings, ClusterMap clusterMap) {
         this.settings = settings;
         this.clusterMap = clusterMap;
         this.heard = clusterMap.shardMap();
@@ -50,12 +47,12 @@ final class MapPlacement implements Placement {
 
     @Override
     public boolean wantsShard(int shard) {
-        return clusterMap.askedShards().contains(shard);
+        return clusterMap.splitting().getAsked() && shard == mappedShards();
     }
 
     @Override
-    public int forkedShards() {
-        return forkedShards.getAsInt();
+    public int mappedShards() {
+        return clusterMap.shardMap().count();
     }
 
     @Override

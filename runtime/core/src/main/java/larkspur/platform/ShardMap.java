@@ -38,11 +38,6 @@ public record ShardMap(int founded, int count) {
         return child - founded * Integer.highestOneBit(child / founded);
     }
 
-    /** The next count at which all shards are of one size. Until then no shard splits twice, and no new one splits. */
-    public int endOfDoubling() {
-        return 2 * founded * Integer.highestOneBit(count / founded);
-    }
-
     public ShardRange nextToSplit() {
         return rangeOf(parentOf(count));
     }

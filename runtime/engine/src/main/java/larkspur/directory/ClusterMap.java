@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.GroupPlacement;
@@ -113,33 +112,23 @@ public final class ClusterMap {
         return groupPlacement(Directory.GROUP).getSplitting();
     }
 
-    /** The group whose split makes this shard, if the services share one. */
-    GroupId parentOf(int shard) {
-        return new GroupId(founding.sharedGroups().getFirst(), shardMap.parentOf(shard));
-    }
-
-    /** The shards that are to be split off now, in the order of their forks. */
-    public List<Integer> askedShards() {
-        int next = shardMap.count();
-        return IntStream.range(
-                        next,
-                        splitting().getAsked() ? Math.max(next + 1, splitting().getAskedUntil()) : next)
-                .boxed()
-                .toList();
+    /** The group whose split makes the next shard, if the services share one. */
+    GroupId nextToSplit() {
+        return new GroupId(founding.sharedGroups().getFirst(), shardMap.parentOf(shardMap.count()));
     }
 
     boolean has(GroupId group) {
         return groupPlacements.containsKey(group);
     }
 
-    /** A group that has been split off, and that the map does not have yet, is where its parent is. */
+    /** A group that has been split off, and that the map does not have yet, is where its parent's copies are. It shares no stand-in. */
     public GroupPlacement groupPlacement(GroupId group) {
         if (group.shard() >= shardMap.count()) {
             GroupPlacement parent = groupPlacement(new GroupId(group.name(), shardMap.parentOf(group.shard())));
             return GroupPlacement.newBuilder()
                     .setService(group.name())
                     .setShard(group.shard())
-                    .addAllTarget(parent.getTargetList())
+                    .addAllTarget(GroupPlacements.homeOf(parent))
                     .setRecorded(parent.getRecorded())
                     .build();
         }

@@ -3,7 +3,6 @@ package larkspur.directory;
 import static larkspur.directory.RollCall.REVIEWS_PER_HEARTBEAT;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,9 +39,6 @@ final class DirectoryLeader implements Store.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryLeader.class);
     /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
     private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
-
-    /** Splits that follow each other within this time are getting on. That allows for the backup's wait between them. */
-    private static final int REVIEWS_BETWEEN_SPLITS = 8 * REVIEWS_PER_HEARTBEAT;
 
     /** How it reaches the nodes. */
     interface Audience {
@@ -85,7 +81,6 @@ final class DirectoryLeader implements Store.Leader {
     private boolean planIsOld = true;
     private boolean planning;
     private long seatsChangedAt;
-    private long splitsAdvanceUntil;
     private boolean current = true;
     private boolean hasSealed;
     private Runnable onDeposed = () -> {};
@@ -175,48 +170,28 @@ final class DirectoryLeader implements Store.Leader {
                 ledger.put(reported);
             }
         }
-        if (heartbeat.getReportsList().stream().anyMatch(this::isOfNextChild)) {
-            admitChildren();
-        }
+        heartbeat.getReportsList().stream()
+                .filter(report -> report.getShard() == clusterMap.shardMap().count())
+                .findFirst()
+                .ifPresent(this::admit);
     }
 
-    private boolean isOfNextChild(Heartbeat.Report report) {
-        return report.getShard() == clusterMap.shardMap().count();
-    }
-
-    /** A group that has been split off is reported once it has committed an entry. Later ones may have been reported first. */
-    private void admitChildren() {
-        lastHeartbeats.values().stream()
-                .flatMap(heartbeat -> heartbeat.getReportsList().stream())
-                .sorted(Comparator.comparingInt(Heartbeat.Report::getShard))
-                .forEachOrdered(this::admitIfNext);
-        // A split that has not been asked for waits for a review, which has this heartbeat's word on whether it may
-        // begin.
-        ledger.put(clusterMap.splitting().toBuilder()
-                .setAsked(clusterMap.splitting().getAskedUntil()
-                        > clusterMap.shardMap().count())
-                .clearWaitsFor()
-                .build());
-        ledger.tellParents();
-        splitsAdvanceUntil = roll.reviews() + REVIEWS_BETWEEN_SPLITS;
+    /** A group that has been split off is reported once it has committed an entry, and until the map has it. */
+    private void admit(Heartbeat.Report child) {
+        ledger.put(clusterMap.groupPlacement(new GroupId(child.getService(), child.getShard())).toBuilder()
+                .setRecorded(child.getCommitted())
+                .setPlan(ledger.nextVersion())
+                .setStarted(true));
         planIsOld = true;
         // Moves wait while splits follow each other, since they then copy smaller stores, and each once.
         seatsChangedAt = roll.reviews();
-    }
-
-    private void admitIfNext(Heartbeat.Report report) {
-        if (isOfNextChild(report)) {
-            ledger.put(clusterMap.groupPlacement(new GroupId(report.getService(), report.getShard())).toBuilder()
-                    .setRecorded(report.getCommitted())
-                    .setPlan(ledger.nextVersion())
-                    .setStarted(true));
-        }
+        reviewSplits();
+        ledger.tellNextToSplit();
     }
 
     private void reviewSplits() {
         lastHeartbeats.keySet().removeIf(node -> !roll.isPresent(node));
-        ledger.put(
-                Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning, roll.reviews() < splitsAdvanceUntil));
+        ledger.put(Splits.next(clusterMap, lastHeartbeats, !planIsOld && !planning));
     }
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */

@@ -129,19 +129,16 @@ final class MapRows {
         }
     }
 
-    /** The nodes of the groups that are to split, or were, are told at once. */
     void put(Splitting splitting) {
         if (!splitting.equals(clusterMap.splitting())) {
-            tellParents();
             put(clusterMap.groupPlacement(Directory.GROUP).toBuilder().setSplitting(splitting));
-            tellParents();
+            tellNextToSplit();
         }
     }
 
-    void tellParents() {
-        Stream.concat(Stream.of(clusterMap.shardMap().count()), clusterMap.askedShards().stream())
-                .map(shard -> clusterMap.groupPlacement(clusterMap.parentOf(shard)))
-                .forEach(parent -> concerned.addAll(GroupPlacements.nodesOf(parent)));
+    /** Its nodes get the news at once. */
+    void tellNextToSplit() {
+        concerned.addAll(GroupPlacements.nodesOf(clusterMap.groupPlacement(clusterMap.nextToSplit())));
     }
 
     /** Gives these settings new values, under the next number. Every node is told at once. */

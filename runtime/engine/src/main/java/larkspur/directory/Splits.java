@@ -1,6 +1,5 @@
 package larkspur.directory;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -9,7 +8,7 @@ import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.Splitting;
 import larkspur.platform.ShardMap;
 
-/** How many shards a cluster should have, and when the next ones may be split off. */
+/** How many shards a cluster should have, and when the next one may be split off. */
 final class Splits {
     /** With two shards or more for each node, the load stays even when the nodes don't divide them evenly. */
     private static final int SHARDS_FOR_A_NODE = 2;
@@ -19,12 +18,6 @@ final class Splits {
 
     /** Shards can't be merged again, so a mistyped number must not swamp the nodes. */
     private static final int MOST_REPLICAS_ON_A_NODE = 128;
-
-    /** They fork in turn, and each makes no call until then. See journal/splits-side-by-side.md. */
-    private static final int AT_ONCE = 16;
-
-    /** A node writes its forks' checkpoints one after another, and their shards take no orders meanwhile. */
-    private static final int AT_ONCE_ON_A_NODE = 3;
 
     private Splits() {}
 
@@ -64,9 +57,8 @@ final class Splits {
      *
      * @param heard the last heartbeat of each node that is present
      * @param planned whether the groups' targets take all of the map's nodes into account
-     * @param advancing whether a shard has just been split off. Those that get ready make no calls, so they must not wait behind one that is stuck
      */
-    static Splitting next(ClusterMap map, Map<Integer, Heartbeat> heard, boolean planned, boolean advancing) {
+    static Splitting next(ClusterMap map, Map<Integer, Heartbeat> heard, boolean planned) {
         // Nodes are added because the old ones are busy, and more shards would make those busier until they had moved.
         boolean placed = planned
                 && map.groupPlacements().stream()
@@ -75,36 +67,16 @@ final class Splits {
         if (wanted == map.shardMap().count()) {
             return Splitting.getDefaultInstance();
         }
-        int next = map.shardMap().count();
-        Optional<String> hold = isInPlace(parentOf(map, next), heard)
+        GroupPlacement parent = map.groupPlacement(map.nextToSplit());
+        Optional<String> hold = isInPlace(parent, heard)
                 ? firstOf(heard, Heartbeat::getHoldsSplits)
                 : Optional.of("all its replicas to be up and in place");
-        // Each split makes the backup lag for a moment. That holds up further ones, but not those that are getting
-        // ready.
-        int end = advancing
-                ? Math.min(
-                        map.shardMap().endOfDoubling(),
-                        hold.isEmpty() ? next + AT_ONCE : map.splitting().getAskedUntil())
-                : hold.isEmpty() ? next + 1 : next;
-        int until = next;
-        Map<Integer, Integer> onNode = new HashMap<>();
-        while (until < Math.min(end, wanted)
-                && mayBegin(parentOf(map, until), heard)
-                && parentOf(map, until).getTargetList().stream()
-                        .allMatch(node -> onNode.merge(node, 1, Integer::sum) <= AT_ONCE_ON_A_NODE)) {
-            until++;
-        }
         return Splitting.newBuilder()
                 .setWanted(wanted)
-                .setAsked(until > next)
-                .setAskedUntil(until)
+                .setAsked(hold.isEmpty() && haveAllHadTheirSay(parent, heard))
                 .setWaitsFor(hold.or(() -> firstOf(heard, Heartbeat::getSplitWaitsFor))
                         .orElse(""))
                 .build();
-    }
-
-    private static GroupPlacement parentOf(ClusterMap map, int shard) {
-        return map.groupPlacement(map.parentOf(shard));
     }
 
     /** A node that missed the fork would have to fetch all the child's rows. */
@@ -112,12 +84,10 @@ final class Splits {
         return GroupPlacements.isOnTarget(parent) && heard.keySet().containsAll(parent.getTargetList());
     }
 
-    /** Each of its nodes has also had its say. */
-    private static boolean mayBegin(GroupPlacement parent, Map<Integer, Heartbeat> heard) {
-        return isInPlace(parent, heard)
-                && parent.getTargetList().stream()
-                        .allMatch(node -> heard.getOrDefault(node, Heartbeat.getDefaultInstance())
-                                .hasHoldsSplits());
+    private static boolean haveAllHadTheirSay(GroupPlacement parent, Map<Integer, Heartbeat> heard) {
+        return parent.getTargetList().stream()
+                .allMatch(node ->
+                        heard.getOrDefault(node, Heartbeat.getDefaultInstance()).hasHoldsSplits());
     }
 
     private static int asked(ClusterMap map) {

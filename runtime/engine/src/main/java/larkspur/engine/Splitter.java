@@ -27,12 +27,14 @@ import org.slf4j.LoggerFactory;
  * install the child's fence ─▶ stop calling, and replace the own fence ─▶ fork ─▶ each half's first leader divides the rows
  * </pre>
  *
- * Several shards may take the first two steps at once, but they fork in the order of their children's numbers. Orders are accepted until the fork, and again after the two elections that follow it.
+ * The map and a restore take shards only in the order of their numbers, so a shard splits only once both have the split before. Orders are accepted
+ * until the fork, and again after the two elections that follow it.
  */
 final class Splitter {
     private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration BACKUP_POLL = Duration.ofMillis(50);
 
     /** For how long calls may stand still, until the split is given up for now. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -43,6 +45,7 @@ final class Splitter {
     private static final Duration RECOUNT = Duration.ofSeconds(10);
 
     private static final String PROVIDERS = "the providers to answer";
+    private static final String BACKUP = "the backup to catch up";
 
     private final NodeContext world;
     private final Placement placement;
@@ -54,7 +57,6 @@ final class Splitter {
     private boolean active;
     private long giveUpNanos;
     private long recountNanos;
-    private int forksSeen;
     private String waitsFor = "";
 
     Splitter(
@@ -70,7 +72,6 @@ final class Splitter {
         this.store = store;
         this.fence = fence;
         this.services = services;
-        this.forksSeen = placement.forkedShards();
         this.recountNanos = world.loop().nanoTime();
         this.giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
     }
@@ -124,7 +125,12 @@ final class Splitter {
     }
 
     private boolean hasTurn() {
-        return fence.range().nextChild() <= placement.forkedShards();
+        return fence.range().nextChild() <= placement.mappedShards() && backupAllows();
+    }
+
+    private boolean backupAllows() {
+        return world.backupWait()
+                .allowsSplit(services.getFirst().store.id(), fence.range().nextChild());
     }
 
     private boolean mayFork() {
@@ -157,10 +163,16 @@ final class Splitter {
     }
 
     private void prepare() {
+        if (fence.isWorking() && !backupAllows()) {
+            waitsFor = BACKUP;
+            stepAfter(BACKUP_POLL);
+            return;
+        }
         if (mustWait()) {
             stepAfter(RETRY);
             return;
         }
+        waitsFor = waitsFor.equals(BACKUP) ? "" : waitsFor;
         ChildFence next = child == null || child.isOutdated() ? new ChildFence(fence, id, world.random()) : child;
         child = next;
         next.install(installed -> {
@@ -186,11 +198,6 @@ final class Splitter {
     private void awaitFork() {
         if (mayFork()) {
             services.getFirst().store.requestSeal();
-        }
-        if (placement.forkedShards() > forksSeen) {
-            // The splits before this one are getting on.
-            forksSeen = placement.forkedShards();
-            giveUpNanos = world.loop().nanoTime() + PATIENCE.toNanos();
         }
         if (world.loop().nanoTime() - giveUpNanos < 0) {
             stepAfter(POLL);

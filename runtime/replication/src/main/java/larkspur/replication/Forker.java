@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.GroupLog;
@@ -49,16 +48,9 @@ final class Forker {
     /** The parents of the children that are being opened, and that were born before those replicas started. */
     private final Map<GroupId, Replica> openingLate = new HashMap<>();
 
-    private Consumer<GroupId> onCommitted = _ -> {};
-
     Forker(Host host, Siblings siblings) {
         this.host = host;
         this.siblings = siblings;
-    }
-
-    /** See {@link Stores#onForkCommitted}. */
-    void onCommitted(Consumer<GroupId> listener) {
-        onCommitted = listener;
     }
 
     /** Takes the next step for a fork that the parent's rows name, and returns whether none is left. */
@@ -69,7 +61,6 @@ final class Forker {
         if (child.equals(parent.group().id())) {
             return true;
         }
-        onCommitted.accept(child);
         if (atFork && !parent.checkpointer().hurry(() -> host.commit.include(parent))) {
             return false;
         }
@@ -105,6 +96,10 @@ final class Forker {
 
     boolean isOpeningLateChildOf(Replica parent) {
         return openingLate.containsValue(parent);
+    }
+
+    boolean isPlaced(GroupId child) {
+        return siblings.isPlaced(child);
     }
 
     /** See {@link Stores#hasForkCommitted}. */

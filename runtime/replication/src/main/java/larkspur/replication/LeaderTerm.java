@@ -3,6 +3,7 @@ package larkspur.replication;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.replication.v1.Membership;
@@ -39,13 +40,21 @@ final class LeaderTerm {
     private final NodeLoads loads;
     private final int term;
     private final Followers followers;
+    private final BooleanSupplier hasUnplacedChild;
     private Stage stage = new Leading(0);
     private @Nullable LeaderStore store;
 
     /** The faster node that is to lead after the next seal. */
     private @Nullable Integer relief;
 
-    LeaderTerm(Group group, Consensus consensus, StartGate gate, GroupLog log, Host host) {
+    LeaderTerm(
+            Group group,
+            Consensus consensus,
+            StartGate gate,
+            GroupLog log,
+            Host host,
+            BooleanSupplier hasUnplacedChild) {
+        this.hasUnplacedChild = hasUnplacedChild;
         this.penalty = host.penalty;
         this.loads = host.loads;
         this.group = group;
@@ -84,6 +93,7 @@ final class LeaderTerm {
                 && group.assignment().rank(group.self()) == 0
                 && group.members().getLearnersCount() == 0
                 && followers.areAllAt(log.lastIndex())
+                && !hasUnplacedChild.getAsBoolean()
                 && nextMembership().isEmpty();
     }
 
@@ -240,6 +250,10 @@ final class LeaderTerm {
     }
 
     private Optional<Membership> nextMembership() {
+        // Until the map has a child, it is sought, opened and counted on its parent's nodes alone.
+        if (hasUnplacedChild.getAsBoolean()) {
+            return Optional.empty();
+        }
         Membership now = group.members();
         List<Integer> wanted = group.assignment().target();
         if (now.getLearnersCount() == 0

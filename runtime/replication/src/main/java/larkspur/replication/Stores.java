@@ -7,7 +7,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -31,9 +30,6 @@ public interface Stores {
 
     /** Sets what leads a group that has been {@linkplain Store#fork forked} on this node, which nobody may have placed yet. */
     void leadForksWith(BiFunction<GroupId, Store, Store.Leader> onLeading);
-
-    /** Sets the one listener that hears of the child of each committed fork that a replica here has applied, perhaps several times. */
-    void onForkCommitted(Consumer<GroupId> listener);
 
     /** Call it before a forked group is placed. If the parent's replica here has yet to reach the fork, the child's is then made from that. */
     void expectFork(GroupId parent, GroupId child);

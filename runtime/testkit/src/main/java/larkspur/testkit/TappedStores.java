@@ -6,7 +6,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -153,11 +152,6 @@ public abstract class TappedStores implements Stores {
     @Override
     public void expectFork(GroupId parent, GroupId child) {
         real.expectFork(parent, child);
-    }
-
-    @Override
-    public void onForkCommitted(Consumer<GroupId> listener) {
-        real.onForkCommitted(listener);
     }
 
     @Override

@@ -14,9 +14,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import larkspur.archive.ObjectStore;
 import larkspur.backup.Backup;
 import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
 
 /** The object store to which all nodes ship their backup. */
 final class BackupStore implements ObjectStore {
@@ -42,11 +45,11 @@ final class BackupStore implements ObjectStore {
     private final Set<String> damaged = new HashSet<>();
     private final Set<Integer> barred = new HashSet<>();
     private final Map<Object, String> uploads = new LinkedHashMap<>();
-    private BooleanSupplier withholdsParts = () -> false;
+    private Predicate<String> withholdsPart = _ -> false;
     private long calls;
     private int mounts;
     private Trouble trouble = Trouble.NONE;
-    private List<String> refused = List.of();
+    private Predicate<String> refused = _ -> false;
     private Duration bulkDelay = Duration.ZERO;
     private Duration segmentDelay = Duration.ZERO;
 
@@ -78,16 +81,25 @@ final class BackupStore implements ObjectStore {
 
     /** A read of a base's part fails whenever this says so. */
     void withholdParts(BooleanSupplier now) {
-        withholdsParts = now;
+        withholdsPart = _ -> now.getAsBoolean();
+    }
+
+    /** From now on only the reads of the parts that it has now fail. */
+    void withholdPresentParts() {
+        withholdsPart = Set.copyOf(files.keySet())::contains;
     }
 
     void refuseBases() {
         refuse("/bases/");
     }
 
+    void refuseBasesOf(GroupId group) {
+        refused = name -> name.contains("/" + group + "/") && name.contains("/bases/");
+    }
+
     /** From now on it takes no file whose name has one of these parts. */
     void refuse(String... parts) {
-        refused = List.of(parts);
+        refused = name -> Stream.of(parts).anyMatch(name::contains);
     }
 
     /** For each step of a base, among other work. */
@@ -132,7 +144,7 @@ final class BackupStore implements ObjectStore {
     @Override
     public void put(String name, byte[] bytes) throws IOException {
         requireUp();
-        if (trouble == Trouble.FULL || refused.stream().anyMatch(name::contains)) {
+        if (trouble == Trouble.FULL || refused.test(name)) {
             throw new IOException("No space left on device");
         }
         if (trouble == Trouble.FAILING_HALFWAY) {
@@ -207,7 +219,7 @@ final class BackupStore implements ObjectStore {
     @Override
     public byte[] read(String name, int offset, int length) throws IOException {
         requireUp();
-        if (name.contains("/part-") && withholdsParts.getAsBoolean()) {
+        if (name.contains("/part-") && withholdsPart.test(name)) {
             throw new IOException("Connection reset");
         }
         byte[] file = files.get(name);

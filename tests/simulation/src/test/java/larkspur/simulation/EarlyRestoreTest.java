@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import larkspur.backup.Restore;
 import larkspur.client.IdempotencyKeys;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Buckets;
 import larkspur.simulation.BackupStore.Trouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,29 @@ class EarlyRestoreTest {
             BackupTest.restore(shop, Restore.Choice.LATEST);
             assertWhole(shop, old);
             assertWhole(shop, List.of(fresh));
+        });
+    }
+
+    @Test
+    void aParentKeepsTheBaseFromWhichItsChildHasYetToFetchFiles() {
+        run(shop -> {
+            List<Exchange> old = new ArrayList<>();
+            for (String customer : shop.world.shoppers.customers().subList(1, 3 * ORDERS)) {
+                if (Buckets.shardOf(Buckets.of(customer), 2) == 1) {
+                    old.add(shop.ask(shop.world.shoppers.newOrder(customer)));
+                }
+            }
+            shop.idle(30);
+            turnOn(shop, Duration.ofMinutes(1), false);
+            restoreWithoutFiles(shop);
+            shop.world.backupStore.withholdPresentParts();
+            shop.splitTo(2);
+            shop.idle(5 * 65);
+
+            giveFilesBack(shop);
+            assertWhole(shop, old);
+            BackupTest.restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, old);
         });
     }
 

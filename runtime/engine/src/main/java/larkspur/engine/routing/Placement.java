@@ -21,8 +21,8 @@ public interface Placement {
         return false;
     }
 
-    /** All shards below this number exist, or their forks have committed. Shards are numbered without a gap, so only this one may be split off next. */
-    default int forkedShards() {
+    /** How many shards the cluster's map has, which may be fewer than have been heard of. */
+    default int mappedShards() {
         return shards();
     }
 

@@ -14,4 +14,9 @@ public interface BackupWait {
     default void thenAnswer(StoreId store, Runnable task) {
         then(store, task);
     }
+
+    /** Whether the store's group may split this shard off. A restore takes no split without all before it. Ask until it may. */
+    default boolean allowsSplit(StoreId store, int child) {
+        return true;
+    }
 }

@@ -10,9 +10,11 @@ import larkspur.replication.GroupId;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A shard forks only once its calls have ended. Several wait for that at once, and then fork in turn. */
-class SplitsSideBySideTest {
+/** A shard splits only once the map, and the backup if there is one, have the split before. */
+class SplitsInTurnTest {
     private static final int SHARDS = 24;
     private static final Plan SIX_NODES = Plan.scripted(
             Collections.nCopies(6, ""),
@@ -31,13 +33,17 @@ class SplitsSideBySideTest {
         return shop.world.fleet.newestMap().shardMap().count();
     }
 
-    @Test
-    void twentyFourShardsDoubleWithinFourSeconds() {
+    @ParameterizedTest
+    @CsvSource({"false, 4", "true, 12"})
+    void twentyFourShardsDoubleWhileEveryOrderIsAccepted(boolean backedUp, int seconds) {
         Shop.run(SIX_NODES, Plant.NONE, shop -> {
+            if (backedUp) {
+                BackupTest.turnOn(shop, Duration.ofDays(7), false);
+            }
             slowPaymentDown(shop);
             shop.sell(5);
             shop.askForShards(2 * SHARDS);
-            List<Exchange> during = shop.sell(4);
+            List<Exchange> during = shop.sell(seconds);
 
             assertThat(shardsOf(shop)).isEqualTo(2 * SHARDS);
             assertThat(during).extracting(Exchange::getHttpStatus).containsOnly(202);
@@ -45,12 +51,12 @@ class SplitsSideBySideTest {
     }
 
     @Test
-    void thoseThatAreReadyCallAgainWhileAnEarlierOneCannotFork() {
+    void allShardsGoOnCallingWhileOneCannotSplit() {
         Shop.run(SIX_NODES, Plant.NONE, shop -> {
             slowPaymentDown(shop);
             shop.sell(5);
             shop.askForShards(2 * SHARDS);
-            while (shop.world.fleet.newestMap().askedShards().size() < 3) {
+            while (shardsOf(shop) == SHARDS) {
                 shop.sell(Duration.ofMillis(50));
             }
             int dead = shop.world
