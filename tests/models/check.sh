@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -220,6 +220,14 @@ answered() {
   check 0 "$@"
 }
 
+way_back() {
+  model=way-back
+  for rule in MARK_AFTER_RAISE ONE_MARK NO_MARKING_AGAIN MARKS_ARE_LIFTED NO_RESERVATION LIFTING_EARLY; do
+    check 1 "$@" "-D$rule"
+  done
+  check 0 "$@"
+}
+
 # Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
 quick() {
   regions
@@ -279,5 +287,6 @@ case "${1:-}" in
   new-shards) shift; new_shards "$@" ;;
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@" ;;
+  way-back) shift; way_back "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
 esac

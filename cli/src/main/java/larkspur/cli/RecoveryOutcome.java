@@ -55,6 +55,7 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
                     "The backup was made by release 0.3.0 or earlier. Orders that such a release took after it can't be found, and a repeat of their keys"
                             + " would be charged again. Look for them in the providers' own records.");
         }
+        after.reservations().ifPresent(out::println);
     }
 
     List<JsonNode> recovered() {

@@ -92,6 +92,23 @@ record RecoveryProgress(JsonNode json) {
         return isDone() ? undecidedOrders() : Optional.of(unopenedShards());
     }
 
+    /** The open shards that an earlier release would keep closed, in a sentence. */
+    Optional<String> reservations() {
+        List<JsonNode> reserved = shards().stream()
+                .filter(shard -> phase(shard).equals("open")
+                        && shard.path("undecided").asLong() == 0
+                        && shard.hasNonNull("reason"))
+                .toList();
+        return reserved.stream()
+                .findFirst()
+                .map(first -> "An earlier release can't run %s yet: %s. Run this again to see whether that has ended."
+                        .formatted(
+                                FenceStatus.named(reserved.stream()
+                                        .map(FenceStatus::shard)
+                                        .collect(toSet())),
+                                Table.text(first.path("reason"))));
+    }
+
     /** A shard opens even if a provider's answers about some orders can't be used. */
     private Optional<String> undecidedOrders() {
         List<JsonNode> waiting = openWithUndecidedOrders().toList();
@@ -115,6 +132,7 @@ record RecoveryProgress(JsonNode json) {
                 "Give each its latest value with `larkspur settings NAME=VALUE`, and run this again";
             case "needs_known_adapter" ->
                 "List one of them again. If all are lost for good, give one successor its predecessor's id, as docs/regions.md says";
+            case "needs_later_release" -> "Start the nodes on a release that speaks that version, and run this again";
             case "needs_whole_restore" -> "Stop the nodes, and do so";
             default -> "The nodes keep trying, and this command follows them again";
         };

@@ -58,6 +58,7 @@ record SettingsEditor(
         Adapters adapters,
         LoweredLimit loweredLimit,
         SettingMarks marks,
+        VersionMarking versionMarking,
         KeyConfirmation keyConfirmation,
         InstantSource clock)
         implements SettingsAccess {
@@ -234,20 +235,24 @@ record SettingsEditor(
         if (next.feed().mode() == FeedMode.ON && !next.feed().equals(live.feed())) {
             probes.add(new Probe(ClusterOption.FEED.flag, answer -> feed.probe(next.feed(), answer)));
         }
-        if (command.containsByName(ClusterVersion.NAME)) {
-            int version =
-                    Math.clamp(command.getByNameOrThrow(ClusterVersion.NAME).getDigest(), 0, Integer.MAX_VALUE);
-            // The directory refuses any version that a node does not speak, and says which node.
-            if (version > clusterVersion() && Releases.speaks(Releases.CURRENT, version)) {
-                probes.add(new Probe(ClusterVersion.NAME, answer -> adapters.checkFor(version, answer)));
-            }
+        int version = command.containsByName(ClusterVersion.NAME)
+                ? Math.clamp(command.getByNameOrThrow(ClusterVersion.NAME).getDigest(), 0, Integer.MAX_VALUE)
+                : 0;
+        // The directory refuses any version that a node does not speak, and says which node.
+        boolean raises = version > clusterVersion() && Releases.speaks(Releases.CURRENT, version);
+        if (raises) {
+            probes.add(new Probe(ClusterVersion.NAME, answer -> adapters.checkFor(version, answer)));
         }
         for (ProviderKind provider : ProviderKind.values()) {
             RegionUrls present = RegionUrls.parse(provider.option, live.text(provider.setting));
             probes.add(new Probe(
                     provider.setting.flag, answer -> addresses.probe(provider, present, provider.in(next), answer)));
         }
-        pass(probes.iterator(), then, submit);
+        Runnable markAndSubmit = () -> versionMarking.mark(
+                version,
+                objection ->
+                        objection.ifPresentOrElse(reason -> then.accept(new Topology.Refused(named(reason))), submit));
+        pass(probes.iterator(), then, raises ? markAndSubmit : submit);
     }
 
     /** The same list again may be the repeat of a request that removed a key, so only a longer list that has all the old keys removes none. */

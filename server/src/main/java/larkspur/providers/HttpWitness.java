@@ -7,15 +7,19 @@ import static larkspur.providers.AnswerReader.required;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import larkspur.engine.fence.VersionMark;
 import larkspur.engine.fence.Witness;
 import larkspur.events.Decision;
 import larkspur.events.JsonBuffer;
@@ -79,9 +83,28 @@ public final class HttpWitness implements Witness {
 
     @Override
     public void install(Installation request, Consumer<InstallAnswer> callback) {
+        List<String> replaced =
+                new ArrayList<>(request.replaces().stream().map(Fence::text).toList());
+        if (request.replacesNone()) {
+            replaced.add("");
+        }
+        install(request.caller(), request.fence().text(), replaced, request.upTo(), callback);
+    }
+
+    @Override
+    public void install(VersionMark mark, Consumer<InstallAnswer> callback) {
+        install(mark.caller(), mark.fence(), List.of(""), Optional.empty(), callback);
+    }
+
+    private void install(
+            String caller,
+            String fence,
+            List<String> replaced,
+            Optional<Position> upTo,
+            Consumer<InstallAnswer> callback) {
         ask(
-                HttpRequest.post(INSTALL, JSON, bodyOf(request)),
-                response -> answerToInstall(response, request.fence()),
+                HttpRequest.post(INSTALL, JSON, bodyOf(caller, fence, replaced, upTo)),
+                response -> answerToInstall(response, fence),
                 Failed::new,
                 callback);
     }
@@ -147,28 +170,19 @@ public final class HttpWitness implements Witness {
         return new Refused(only(current, "fence"), parse(texts.get("highest"), "highest", Position::parse));
     }
 
-    private static byte[] bodyOf(Installation request) {
+    private static byte[] bodyOf(String caller, String fence, List<String> replaced, Optional<Position> upTo) {
         JsonBuffer json = new JsonBuffer();
-        json.raw(CALLER)
-                .string(request.caller())
-                .raw(FENCE)
-                .string(request.fence().text())
-                .raw(REPLACES);
-        List<String> replaced =
-                new ArrayList<>(request.replaces().stream().map(Fence::text).toList());
-        if (request.replacesNone()) {
-            replaced.add("");
-        }
+        json.raw(CALLER).string(caller).raw(FENCE).string(fence).raw(REPLACES);
         for (int i = 0; i < replaced.size(); i++) {
             (i == 0 ? json : json.raw(',')).string(replaced.get(i));
         }
         return json.raw(UP_TO)
-                .string(request.upTo().map(Position::text).orElse(""))
+                .string(upTo.map(Position::text).orElse(""))
                 .raw('}')
                 .toByteArray();
     }
 
-    private InstallAnswer answerToInstall(HttpResponse response, Fence asked) {
+    private InstallAnswer answerToInstall(HttpResponse response, String asked) {
         return switch (response.status()) {
             case 200 ->
                 reader.<InstallAnswer>read(response.body(), in -> installed(in, asked), failure(INSTALL)::apply);
@@ -191,8 +205,8 @@ public final class HttpWitness implements Witness {
                 : unexpected(FENCES, response);
     }
 
-    private static Installed installed(JsonScanner in, Fence asked) {
-        if (!asked.text().equals(AnswerReader.texts(in, Set.of("fence")).get("fence"))) {
+    private static Installed installed(JsonScanner in, String asked) {
+        if (!asked.equals(AnswerReader.texts(in, Set.of("fence")).get("fence"))) {
             throw new BadField("fence", "is not the one that was sent");
         }
         return new Installed();
@@ -234,19 +248,30 @@ public final class HttpWitness implements Witness {
     private static Fences fencesIn(JsonScanner in) {
         List<List<Optional<CallerFence>>> fences = new ArrayList<>();
         List<String> unfenced = new ArrayList<>();
+        IntSummaryStatistics marks = new IntSummaryStatistics();
         String adapter = AnswerReader.texts(
-                        in, Set.of("adapter_id"), listNamed("fences", in, () -> callerFence(in, unfenced), fences))
+                        in,
+                        Set.of("adapter_id"),
+                        listNamed("fences", in, () -> callerFence(in, unfenced, marks), fences))
                 .getOrDefault("adapter_id", "");
         if (!ADAPTER_ID.matcher(adapter).matches()) {
             throw new BadField("adapter_id", "must be up to 64 letters, digits, hyphens or underscores");
         }
         return new Fences(
-                only(fences, "fences").stream().flatMap(Optional::stream).toList(), unfenced, adapter);
+                only(fences, "fences").stream().flatMap(Optional::stream).toList(),
+                unfenced,
+                adapter,
+                Math.max(0, marks.getMax()));
     }
 
-    /** Empty for a caller that has no fence. If it has calls, its name is added to the list. */
-    private static Optional<CallerFence> callerFence(JsonScanner in, List<String> unfenced) {
+    /** Empty for a mark, whose version is handed on, and for a caller that has no fence. If that has calls, its name is added to the list. */
+    private static Optional<CallerFence> callerFence(JsonScanner in, List<String> unfenced, IntConsumer marks) {
         Map<String, String> texts = AnswerReader.texts(in, Set.of("caller", "fence", "highest", "renewal"));
+        OptionalInt marked = VersionMark.versionIn(texts.getOrDefault("fence", ""));
+        if (marked.isPresent()) {
+            marks.accept(marked.getAsInt());
+            return Optional.empty();
+        }
         Optional<Fence> held = parse(texts.get("fence"), "fence", Fence::parse);
         Optional<Position> highest = parse(texts.get("highest"), "highest", Position::parse);
         long renewal = parse(texts.get("renewal"), "renewal", Long::parseLong).orElse(0L);

@@ -44,7 +44,7 @@ class AddressCheckTest {
                 URI.create("https://new.invalid"),
                 proof,
                 Optional.of(held(FENCE, 100)),
-                new Witness.Fences(List.of(held(fence, heardUpTo)), List.of(), "first"));
+                new Witness.Fences(List.of(held(fence, heardUpTo)), List.of(), "first", 0));
     }
 
     private static CallerFence held(Fence fence, long heardUpTo) {

@@ -20,6 +20,7 @@ import larkspur.engine.calls.LedgerSource;
 import larkspur.engine.calls.Provider;
 import larkspur.engine.fence.Origin;
 import larkspur.engine.fence.Region;
+import larkspur.engine.fence.VersionMark;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.gate.AdaptiveGate;
 import larkspur.engine.routing.Placement;
@@ -348,6 +349,11 @@ class LoyaltyTest {
         @Override
         public void erasures(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
             loop.execute(() -> callback.accept(new Page(List.of(), "")));
+        }
+
+        @Override
+        public void install(VersionMark mark, Consumer<InstallAnswer> callback) {
+            loop.execute(() -> callback.accept(new Installed()));
         }
 
         @Override

@@ -1,6 +1,8 @@
 package larkspur.intake.recovery;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderRef;
@@ -28,6 +30,16 @@ public final class ListedOrders {
             listed.setTotal(call.amount()).setCurrency(call.currency()).setKeyDigest(key);
         }
         Tables.LATE_EVENTS.put(tx, order.key(), waiting.build());
+    }
+
+    static Optional<OrderRef> firstAwaitingArchive(Transaction tx) {
+        List<OrderRef> first = new ArrayList<>();
+        Tables.LATE_EVENTS.scan(
+                tx,
+                ByteString.EMPTY,
+                ByteString.EMPTY,
+                (order, waiting) -> !(waiting.hasListed() && first.add(new OrderRef(order))));
+        return first.stream().findFirst();
     }
 
     /** Leaves the order's decision until the archive has answered. Returns nothing if it has not been asked. */

@@ -28,6 +28,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.changes.PersonalData;
 import larkspur.intake.changes.ShipmentNotes;
 import larkspur.intake.feed.Partitioning;
 import larkspur.intake.feed.Sequences;
@@ -323,15 +324,45 @@ public final class OrderRecovery implements RecoveryRules {
         if (!takesAll && !mayHaveParkedWaitingOrders(tx) && !UndecidedOrders.hasUncheckedKeys(tx)) {
             return Optional.empty();
         }
-        // Only finished orders are sealed, so an empty span of time leaves none of the others out.
-        List<ByteString> orders = tx.readingBetween(Long.MAX_VALUE, Long.MIN_VALUE, () -> {
+        List<ByteString> orders = unsealedFrom(tx, from);
+        orders.forEach(key -> takeIfUnfinished(tx, new OrderRef(key), takesAll));
+        return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
+    }
+
+    /** Only finished orders are sealed, so an empty span of time leaves none of the others out. */
+    private static List<ByteString> unsealedFrom(Transaction tx, ByteString from) {
+        return tx.readingBetween(Long.MAX_VALUE, Long.MIN_VALUE, () -> {
             List<ByteString> keys = new ArrayList<>();
             OrderLayout.ROWS.scan(
                     tx, ByteString.EMPTY, from, (key, _) -> keys.add(key) && keys.size() < ORDERS_AT_A_TIME);
             return keys;
         });
-        orders.forEach(key -> takeIfUnfinished(tx, new OrderRef(key), takesAll));
-        return orders.isEmpty() ? Optional.empty() : Optional.of(Bytes.next(orders.getLast()));
+    }
+
+    @Override
+    public Optional<Unfinished> findUnfinished(Transaction tx, ByteString from, long throughStamp) {
+        Optional<OrderRef> listed = ListedOrders.firstAwaitingArchive(tx);
+        if (listed.isPresent()) {
+            return Optional.of(new Unfinished(from, listed.get().id()));
+        }
+        List<ByteString> orders = unsealedFrom(tx, from);
+        return orders.stream()
+                .map(OrderRef::new)
+                .filter(order -> order.stamp() <= throughStamp && mayStillCall(tx, order))
+                .findFirst()
+                .map(order -> new Unfinished(order.key(), order.id()))
+                .or(() -> orders.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(new Unfinished(Bytes.next(orders.getLast()), "")));
+    }
+
+    private static boolean mayStillCall(Transaction tx, OrderRef order) {
+        try {
+            return PersonalData.whyStillNeeded(StoredOrder.get(tx, order)).isPresent();
+        } catch (UnreadableException _) {
+            // It is shown to nobody, and calls no provider.
+            return false;
+        }
     }
 
     /** No call tells of that, since the other recovery may have begun from an earlier copy. */

@@ -60,6 +60,9 @@ public enum Feature {
     /** A pass may amend its order, and an order may wait for its shopper when the warehouse has only a part of it. */
     AMENDMENTS(6),
 
+    /** A recovery may leave the mark of the cluster's present version at the adapters. Release 0.6.0 recovers no shard that has one. */
+    VERSION_MARKS(7),
+
     /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
     LATE_SPLIT_COUNTS(6),
     ;

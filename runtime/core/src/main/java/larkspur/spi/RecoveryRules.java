@@ -27,6 +27,13 @@ public interface RecoveryRules extends Recoverable {
     /** An effect that a provider has taken back after its verdict. No call shows that. */
     record Reversal(String reference, String customer, String effect) {}
 
+    /**
+     * Where a search goes on.
+     *
+     * @param name that of the subject at this key, or "" if none has been found yet
+     */
+    record Unfinished(ByteString key, String name) {}
+
     /** Takes over the rows of a release before fences. It runs before the shard serves any request. */
     void beginUpgrade(Transaction tx);
 
@@ -60,6 +67,13 @@ public interface RecoveryRules extends Recoverable {
 
     /** No subject so far has a higher stamp. Only these subjects can have calls from before a change of the providers' regions. */
     long lastStamp(Transaction tx);
+
+    /**
+     * Goes through some of the subjects, and stops at one up to this stamp that may still make a call.
+     *
+     * @return empty if there is none from this key on
+     */
+    Optional<Unfinished> findUnfinished(Transaction tx, ByteString from, long throughStamp);
 
     /** Some of the undecided subjects, in order, from this key on. */
     List<ByteString> undecided(Transaction tx, ByteString from, int most);

@@ -33,7 +33,8 @@ public final class ClusterVersion {
      *
      * @param running a node's release, or nothing if the node is silent
      */
-    static Optional<String> objectionTo(Setting wanted, ClusterMap clusterMap, IntFunction<Optional<Release>> running) {
+    public static Optional<String> objectionTo(
+            Setting wanted, ClusterMap clusterMap, IntFunction<Optional<Release>> running) {
         long version = wanted.getDigest();
         if (version < in(clusterMap.settings())) {
             return Optional.of("%s is %d, and can't be lowered".formatted(NAME, in(clusterMap.settings())));

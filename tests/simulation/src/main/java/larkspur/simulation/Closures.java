@@ -9,6 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import larkspur.engine.fence.Reservation;
 import larkspur.engine.v1.StoredFence;
 import larkspur.platform.Buckets;
 import larkspur.platform.ShardMap;
@@ -66,7 +67,7 @@ final class Closures {
             private @Nullable StoredFence committed = fenceIn(store);
 
             {
-                if (committed != null && committed.getClosedReason().isEmpty() == closed.containsKey(group)) {
+                if (committed != null && Reservation.closedReasonIn(committed).isEmpty() == closed.containsKey(group)) {
                     whenConfirmed(this::report);
                 }
             }
@@ -141,7 +142,7 @@ final class Closures {
     }
 
     private void note(GroupId group, StoredFence fence) {
-        String reason = fence.getClosedReason();
+        String reason = Reservation.closedReasonIn(fence);
         ShardRange range = new ShardMap(
                         plan.shards(),
                         1

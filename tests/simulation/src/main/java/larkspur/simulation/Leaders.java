@@ -20,6 +20,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import larkspur.directory.Directory;
+import larkspur.engine.fence.Reservation;
 import larkspur.engine.transactions.SlotLog;
 import larkspur.engine.transactions.StoreId;
 import larkspur.engine.transactions.TableByte;
@@ -419,10 +420,20 @@ final class Leaders {
         return outage != null && Bytes.decode(OutageClock.parser(), outage).getDown();
     }
 
+    /** One for each group of a shard that has a leader. An earlier release goes by nothing else. */
+    List<String> storedClosedReasons() {
+        return newest.values().stream()
+                .filter(Term::isServing)
+                .map(term -> Closures.fenceIn(term.store))
+                .filter(Objects::nonNull)
+                .map(StoredFence::getClosedReason)
+                .toList();
+    }
+
     private static boolean holdsItsFences(@Nullable Term term) {
         StoredFence fence = term == null || !term.isServing() ? null : Closures.fenceIn(term.store);
         return fence != null
-                && fence.getClosedReason().isEmpty()
+                && Reservation.closedReasonIn(fence).isEmpty()
                 && fence.getClaimsList().stream().allMatch(StoredFence.Claim::getInstalled);
     }
 

@@ -97,7 +97,7 @@ class AbilitiesTest {
         return raise(shop);
     }
 
-    private static Topology.Result raise(Shop shop) {
+    static Topology.Result raise(Shop shop) {
         return change(shop, "cluster_version", "6");
     }
 

@@ -16,7 +16,15 @@ public record CallerNames(String lineage, ShardRange range) {
     }
 
     public String familyPrefix() {
-        return lineage + "/s" + range.root() + "/";
+        return familyPrefix(lineage, range.root());
+    }
+
+    public static String familyPrefix(String lineage, int foundingShard) {
+        return lineage + "/s" + foundingShard + "/";
+    }
+
+    public static String lineageIn(String caller) {
+        return caller.substring(0, caller.indexOf('/'));
     }
 
     /** @param name see {@link StoredFence#getName} */

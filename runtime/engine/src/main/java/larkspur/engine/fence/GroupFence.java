@@ -114,7 +114,7 @@ public final class GroupFence {
         this.range = FenceRow.rangeOf(row, foundedShards, id.shard());
         this.fence = Fence.parse(row.getFence());
         this.upgrading = row.getUpgrading();
-        this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
+        this.state = ownClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
         this.list = list;
         this.leases = leases;
         this.touchedNanos = beganNanos;
@@ -263,7 +263,7 @@ public final class GroupFence {
 
     /** The same, but "" if only another of the shard's groups has closed. */
     public String ownClosedReason() {
-        return row.getClosedReason();
+        return Reservation.closedReasonIn(row);
     }
 
     /** Takes the news of the shard's other groups. */
@@ -495,7 +495,7 @@ public final class GroupFence {
 
     /** Closes the group, unless it is closed already. */
     public void close(String reason) {
-        if (!row.getClosedReason().isEmpty()) {
+        if (!ownClosedReason().isEmpty()) {
             return;
         }
         state = State.CLOSED;
@@ -540,13 +540,33 @@ public final class GroupFence {
         return fence;
     }
 
-    /** Ends a recovery that has installed its fence at every region. The group is open once this has committed. */
-    public void open(long movedThrough) {
+    /** The cluster version that a release must speak to work on the group, if that is a {@link Reservation}. Otherwise 0. */
+    public int reservedForVersion() {
+        return row.getReservedForVersion();
+    }
+
+    /** See {@link StoredFence#getReservedThrough}. */
+    public long reservedThrough() {
+        return row.getReservedThrough();
+    }
+
+    /** It does nothing while the group is closed. */
+    public void liftReservation() {
+        if (state == State.OPEN) {
+            save(Reservation.lifted(row.toBuilder()));
+        }
+    }
+
+    /**
+     * Ends a recovery that has installed its fence at every region. The group is open once this has committed.
+     *
+     * @param reservedForVersion 0 unless the group needs a {@link Reservation}
+     */
+    public void open(long movedThrough, int reservedForVersion, long reservedThrough) {
         if (state != State.RECOVERING) {
             throw new IllegalStateException(id + " is not being recovered");
         }
-        StoredFence.Builder next = row.toBuilder()
-                .clearClosedReason()
+        StoredFence.Builder next = Reservation.lifted(row.toBuilder())
                 .clearClaims()
                 .clearRestored()
                 .clearBackupEnd()
@@ -561,10 +581,10 @@ public final class GroupFence {
         regionsChanged = false;
         regions.forEach(
                 region -> next.addClaims(FenceRow.installed(region.region().name())));
-        save(next);
+        save(reservedForVersion == 0 ? next : Reservation.made(next, reservedForVersion, reservedThrough));
         Fence installed = fence;
         store.whenCommitted(() -> {
-            if (fence.equals(installed) && row.getClosedReason().isEmpty()) {
+            if (fence.equals(installed) && ownClosedReason().isEmpty()) {
                 LOG.info("Shard {} is open again, in timeline {}", id.shard(), fence.timeline());
                 state = State.OPEN;
                 regions.forEach(RegionFence::hold);
@@ -590,8 +610,8 @@ public final class GroupFence {
     /** The mark may be on another node's folder, so news of it can come at any time. */
     private void closeIfMarked() {
         if (lineage.restores() > row.getRestores()) {
-            save(row.toBuilder().setRestores(lineage.restores()).setRestored(true));
             close("its folders were marked by 'larkspur restore'");
+            save(row.toBuilder().setRestores(lineage.restores()).setRestored(true));
         }
     }
 

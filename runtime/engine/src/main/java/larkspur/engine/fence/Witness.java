@@ -25,6 +25,9 @@ public interface Witness {
     /** Installs a fence, if the current one may be replaced and the provider has heard nothing above the request's limit. */
     void install(Installation request, Consumer<InstallAnswer> callback);
 
+    /** Installs the {@link VersionMark} of a family of callers. A repeat changes nothing. */
+    void install(VersionMark mark, Consumer<InstallAnswer> callback);
+
     /** Renews each caller's lease with its position, if that is under the caller's fence. There may be no callers. */
     void renew(Map<String, Position> positions, Consumer<RenewAnswer> callback);
 
@@ -126,10 +129,12 @@ public interface Witness {
      *
      * @param unfenced the callers that have calls but no fence, since the provider has lost that
      * @param adapter the adapter's lasting id, or "" if it declares none
+     * @param markedVersion that of the highest {@link VersionMark} among them, or 0
      */
-    record Fences(List<CallerFence> fences, List<String> unfenced, String adapter) implements FencesAnswer {
+    record Fences(List<CallerFence> fences, List<String> unfenced, String adapter, int markedVersion)
+            implements FencesAnswer {
         public Fences(List<CallerFence> fences) {
-            this(fences, List.of(), "");
+            this(fences, List.of(), "", 0);
         }
     }
 

@@ -15,10 +15,13 @@ import larkspur.engine.fence.CallerNames;
 import larkspur.engine.fence.ChildFence;
 import larkspur.engine.fence.Region;
 import larkspur.engine.fence.RegionLeases;
+import larkspur.engine.fence.VersionMark;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.engine.v1.RecoveryReply;
 import larkspur.engine.v1.RecoveryRequest;
+import larkspur.platform.Feature;
+import larkspur.platform.Releases;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
 import larkspur.spi.v1.RecoverShard;
@@ -40,13 +43,15 @@ final class Fencing {
      *
      * @param listsSuffice false if the providers' lists can't show all that has happened, so that every open order must be looked up
      * @param adapters the id of each region that was asked
+     * @param markedVersion that of the family's highest {@link VersionMark}, or 0
      */
     record Fenced(
             int timeline,
             List<RecoveryReply> groups,
             List<Caller> callers,
             boolean listsSuffice,
-            Map<String, String> adapters) {
+            Map<String, String> adapters,
+            int markedVersion) {
         boolean hasFormerRegions() {
             return groups.stream()
                     .flatMap(group -> group.getCallersList().stream())
@@ -126,7 +131,9 @@ final class Fencing {
     private void leaveOpen() {
         // A leader may have opened the shard and lost its term before it said so.
         run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearRestartsStreams());
-        run.finish(run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN, "");
+        run.finish(
+                run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN,
+                ReservationReview.reason(run.store.fence(), ""));
     }
 
     private boolean groupsAreSound() {
@@ -244,7 +251,8 @@ final class Fencing {
                         .filter(names::isAncestor)
                         .toList(),
                 unfenced.stream().filter(names::isOwnOrDescendant).toList(),
-                laterMarks);
+                laterMarks,
+                found.markedVersion());
     }
 
     /** The timeline of the shard's data, as far as this region is concerned. The recovery that began it has dealt with every earlier call. */
@@ -278,6 +286,11 @@ final class Fencing {
                 && first.stream().noneMatch(this::hasLostAFence)
                 && regions.stream().noneMatch(this::isToBeSearched)) {
             leaveOpen();
+        } else if (markedVersion(first) > Releases.CURRENT.getNewestVersion()) {
+            run.finish(
+                    Phase.NEEDS_LATER_RELEASE,
+                    "the cluster has been at version %d, whose calls release %s would misread"
+                            .formatted(markedVersion(first), Releases.describe(Releases.CURRENT)));
         } else if (isFromBeforeTheUpgrade() && !run.row().getAsked().getForgetLostOrders()) {
             run.finish(
                     Phase.NEEDS_FORGET_LOST_ORDERS,
@@ -316,6 +329,10 @@ final class Fencing {
         } else {
             run.after(QUIET, () -> survey(second -> raiseIfQuiet(first, second)));
         }
+    }
+
+    private static int markedVersion(List<Survey> surveys) {
+        return surveys.stream().mapToInt(Survey::markedVersion).max().orElse(0);
     }
 
     /** A run that starts over has passed this test before. */
@@ -375,7 +392,7 @@ final class Fencing {
     private void raise(List<Survey> surveys) {
         run.records.outdatedSettings(run.whileLive(answer -> {
             switch (answer) {
-                case OutsideRecords.Found(List<String> names) when names.isEmpty() -> raiseTimeline(surveys);
+                case OutsideRecords.Found(List<String> names) when names.isEmpty() -> spreadVersionMark(surveys);
                 case OutsideRecords.Found(List<String> names) ->
                     run.finish(
                             Phase.NEEDS_SETTINGS,
@@ -387,6 +404,29 @@ final class Fencing {
                 }
             }
         }));
+    }
+
+    /** A region that is new, or has lost its fences, gets the family's mark again. All regions may have lost it. */
+    private void spreadVersionMark(List<Survey> surveys) {
+        int present = run.store.world().clusterVersion().getAsInt();
+        boolean mayHaveLostIt = Feature.VERSION_MARKS.isOnAt(present)
+                && surveys.stream().filter(survey -> isCalled(survey.region())).allMatch(this::lacksACaller);
+        VersionMark mark = new VersionMark(
+                run.store.fence().names().familyPrefix(),
+                Math.max(markedVersion(surveys), mayHaveLostIt ? present : 0));
+        Run.<Survey, Boolean>inTurn(
+                surveys.stream()
+                        .filter(survey -> survey.markedVersion() < mark.version())
+                        .toList(),
+                (survey, next) -> survey.region().witness().install(mark, run.whileLive(answer -> {
+                    if (answer instanceof Witness.Installed) {
+                        next.accept(true);
+                    } else {
+                        run.waitFor(survey.region().name() + " has not taken the mark of the cluster version");
+                        run.after(Run.RETRY, this::describe);
+                    }
+                })),
+                _ -> raiseTimeline(surveys));
     }
 
     private void raiseTimeline(List<Survey> surveys) {
@@ -443,7 +483,8 @@ final class Fencing {
                                         raised,
                                         callers.stream().flatMap(List::stream).toList(),
                                         !run.row().getDoubtsAll(),
-                                        census.adapters()))));
+                                        census.adapters(),
+                                        markedVersion(surveys)))));
             } else {
                 run.startOver("one of its groups has changed its leader");
             }

@@ -56,6 +56,11 @@ public final class GroupRecovery {
                 }
             }
             case OPEN_IN -> open(request);
+            case LIFT_RESERVATION_IN -> {
+                if (request.getLiftReservationIn() == fence.fence().timeline()) {
+                    fence.liftReservation();
+                }
+            }
             case KIND_NOT_SET -> {}
         }
         reply.setDropping(isPaused() && !mayOpen());
@@ -114,7 +119,7 @@ public final class GroupRecovery {
                 }
                 fence.replaceAdapters(
                         request.getAdaptersMap(), store.world().clusterVersion().getAsInt());
-                fence.open(request.getMovedThrough());
+                fence.open(request.getMovedThrough(), request.getReservedForVersion(), request.getReservedThrough());
             }
         }
     }
@@ -162,6 +167,7 @@ public final class GroupRecovery {
                 .setFence(fence.fence().text())
                 .setRegionsChanged(fence.hasRegionsChanged())
                 .setRestored(fence.isRestored())
+                .setReserved(fence.reservedForVersion() > 0)
                 .setResumed(fence.wasResumed())
                 .setCompared(siblings.hasHeardAll())
                 .setForgotEvents(siblings.hasForgottenEvents())

@@ -49,12 +49,14 @@ public final class ShardRecovery {
             Phase.NEEDS_WHOLE_RESTORE,
             Phase.NEEDS_SETTINGS,
             Phase.NEEDS_KNOWN_ADAPTER,
+            Phase.NEEDS_LATER_RELEASE,
             Phase.NEEDS_ACCEPT_LOSS);
 
     private final ServiceStore store;
     private final GroupFence fence;
     private final RecoveryRules rules;
     private final Supplier<Run> newRun;
+    private final ReservationReview reservation = new ReservationReview();
     private @Nullable Run run;
     /** Whether the run is one that an operator has asked for. Any other gives way to such a request. */
     private boolean requested;
@@ -108,6 +110,9 @@ public final class ShardRecovery {
             run = null;
         }
         requested = wanted;
+        if (requested || row.getReport().getUndecided() > 0) {
+            reservation.startOver();
+        }
         Phase phase = row.getReport().getPhase();
         if (requested) {
             Run next = begin();
@@ -120,6 +125,8 @@ public final class ShardRecovery {
             upgrade(begin());
         } else if (row.getUpgrading() || row.getReport().getUndecided() > 0) {
             decideWhileOpen(begin());
+        } else if (fence.reservedForVersion() > 0) {
+            reservation.review(begin());
         } else {
             show(Phase.OPEN, "");
         }
@@ -218,6 +225,9 @@ public final class ShardRecovery {
                 .setOpenIn(fenced.timeline())
                 .putAllAdapters(fenced.adapters())
                 .setMovedThrough(fenced.hasFormerRegions() ? rules.lastStamp(tx) : 0);
+        if (fenced.markedVersion() > tx.clusterVersion()) {
+            request.setReservedForVersion(fenced.markedVersion()).setReservedThrough(rules.lastStamp(tx));
+        }
         if (RecoveryRow.read(tx).getRestartsStreams()) {
             rules.outageClocks(tx).forEach((service, clock) -> request.putOutageClocks(service, clock.toByteString()));
         }
@@ -241,7 +251,8 @@ public final class ShardRecovery {
                     report.getFindings().getOrders(),
                     report.getFindings().getLost(),
                     report.getUndecided());
-            run.finish(Phase.OPEN, report.getUndecided() == 0 ? "" : report.getReason());
+            run.finish(
+                    Phase.OPEN, report.getUndecided() == 0 ? ReservationReview.reason(fence, "") : report.getReason());
         });
     }
 

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.engine.fence.CallerNames;
 import larkspur.engine.fence.Region;
+import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 
 /**
@@ -16,6 +17,7 @@ import larkspur.engine.fence.Witness.CallerFence;
  * @param ancestors the names of all the shards that it was split off from
  * @param unfenced the names of the first kind that have calls and no fence. An adapter that was written for 0.4.0 gives none
  * @param laterMarks the {@link RegionMarks} that are later than the shard's data
+ * @param markedVersion see {@link Witness.Fences}
  */
 record Survey(
         Region region,
@@ -24,7 +26,8 @@ record Survey(
         List<CallerFence> usurpers,
         List<String> ancestors,
         List<String> unfenced,
-        List<String> laterMarks) {
+        List<String> laterMarks,
+        int markedVersion) {
     Optional<CallerFence> of(String caller) {
         return Stream.concat(fences.stream(), usurpers.stream())
                 .filter(each -> each.caller().equals(caller))

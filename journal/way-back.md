@@ -1,0 +1,37 @@
+# The way back after a raise
+
+**The problem (B3).** A restore to before a raise takes the nodes' data back to the earlier cluster version, but the providers keep the later version's calls. Release 0.5.0 accepted such data, took a booking for a confirmation and a hold for the total, and charged wrongly. Neither 0.5.0 nor 0.6.0 can be changed, and copies of the data folders lead to the same state as the backup does. So the refusal has to come from the adapters, through something that those releases already read.
+
+An earlier release can do harm in two ways, and each has its rule. `tests/models/way-back.pml` has both, and fails without any of their six parts.
+
+## It must not recover
+
+Every recovery begins by listing the fences of its shard's family. Before the version is raised, each family gets one more fence at every adapter, whose text is `cluster-version-N`. The contract lets a fence be any ASCII text, so adapters need no change. Releases 0.5.0 and 0.6.0 fail to parse the list, and wait before they have changed anything. Later releases read N, and stop if they don't speak it.
+
+| Option | Why not |
+|---|---|
+| Restore the latest version with any data, so that there is no way back | The way back is a promise |
+| A mark in the backup | Copies of the folders don't pass through it |
+| An incomplete list of regions, which both releases honour only for data that is older than the mark | They advise `--forget-lost-orders` for it, and that option would then overcharge |
+| A mark among the settings' marks | Release 0.5.0 doesn't read those, and 0.6.0 would take no API key after any start |
+| Marking after the raise, by each shard | Calls of the new version could leave before the mark |
+| Lifting the mark once the later orders have finished | The older backup and the copies are still there. The model shows the wrong charge (`MARKS_ARE_LIFTED`) |
+| A new lineage for the cluster that has gone back, so that the mark stays behind | It would let the earlier release recover again. But a second restore would have to search both lineages, and the backup's folders are named by it. Not built |
+
+A mark is for good, so the node first asks every node for its release, and marks nothing for a raise that the directory would refuse. It takes the lineage from the shards' callers, because a cluster that 0.5.0 has restored has it nowhere else.
+
+**The limit.** I looked for a mark that stops 0.5.0 and lets 0.6.0 pass, and found none: the two parse and sort fences alike. So a cluster that 0.6.0 has raised to version 6 gets no mark until its raise to 7. Marking it sooner would take `recover` from 0.6.0 while going back to that release is still allowed.
+
+## It must not carry the recovered orders on
+
+After the new release has recovered the data, a rolling restart onto 0.5.0 asks no adapter anything. That release then captured the parked orders and never dispatched them.
+
+A recovery that finds a mark above the cluster's version now *reserves* each group: it leaves a `closed_reason` in the fence's row, which every release heeds and shows, and a field that tells later releases to overlook exactly that text. The shard lifts this by itself once the orders from before the recovery have finished.
+
+Keeping the cluster at the later version, and lowering it afterwards, would make an earlier release refuse to start, which is kinder than a closed shard. But new orders would keep using the later formats meanwhile, so the wait would never end.
+
+## What it costs
+
+- A raise makes one more request for each founding shard and region, and fails if an adapter takes none.
+- A cluster that has gone back needs the later release for every further recovery.
+- After each recovery at the earlier version, a shard reads its unsealed orders once.
