@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import larkspur.backup.DamagedBackup;
+import larkspur.backup.TimeInDoubt;
 import larkspur.node.DataFolder;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,11 @@ final class RestoreCommand implements Callable<Integer> {
         } catch (DamagedBackup e) {
             throw new Failure(
                     "nothing was restored, since %s. See \"A damaged backup\" in docs/backup.md"
+                            .formatted(e.getMessage()),
+                    e);
+        } catch (TimeInDoubt e) {
+            throw new Failure(
+                    "nothing was restored, since the time of --before is in doubt. %s. Find out which clock was right, and add --trust-clocks to go by the backup's times. See \"The backup's times\" in docs/backup.md"
                             .formatted(e.getMessage()),
                     e);
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.backup.DamagedBackup;
 import larkspur.backup.Restore;
+import larkspur.backup.TimeInDoubt;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 
@@ -13,7 +14,11 @@ import larkspur.load.v1.SeenOrder;
 record BackupRestore(World world, long beforeMillis) {
     void play(Runnable recovery) {
         var choice = new Restore.Choice(
-                Optional.empty(), beforeMillis, this::skipWhatTheStoreDamaged, world.backups.earlySource());
+                Optional.empty(),
+                beforeMillis,
+                this::skipWhatTheStoreDamaged,
+                world.backups.earlySource(),
+                this::trustClocks);
         List<SeenOrder> promised = promised();
         world.story.tell("the backup is restored"
                 + (beforeMillis == Long.MAX_VALUE ? "" : " to " + Instant.ofEpochMilli(beforeMillis)));
@@ -28,12 +33,15 @@ record BackupRestore(World world, long beforeMillis) {
         }
     }
 
-    private void skipWhatTheStoreDamaged(DamagedBackup damage) throws DamagedBackup {
-        if (beforeMillis < Long.MAX_VALUE && String.valueOf(damage.getMessage()).contains("no provider confirmed")) {
-            // The operator goes by the node's clock, as the refusal offers. No file is left out.
+    /** The operator goes by the backup's times, as the refusal offers. No file is left out. */
+    private void trustClocks(TimeInDoubt doubt) {
+        if (doubt.errorMillis() == 0) {
             world.story.count("restores to a time that no provider had confirmed", 1);
-        } else if (!world.backupStore.hasDamaged(
-                String.valueOf(damage.getMessage()).replace(" is damaged", ""))) {
+        }
+    }
+
+    private void skipWhatTheStoreDamaged(DamagedBackup damage) throws DamagedBackup {
+        if (!world.backupStore.hasDamaged(String.valueOf(damage.getMessage()).replace(" is damaged", ""))) {
             throw damage;
         }
     }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import larkspur.backup.Restore;
+import larkspur.backup.TimeInDoubt;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
@@ -70,19 +71,32 @@ class OutvotedClockTest {
 
     /** The files are those that a wrong clock at payment alone would leave, so no search could serve both. */
     @Test
-    void twoClocksThatWereAlwaysBehindAreFollowedWithAWarning() {
+    void twoClocksThatWereAlwaysBehindAreFollowedOnlyWithADoubt() {
         assertThat(restored(Warehouse.SHARED, Wrong.BEHIND_SINCE_THE_START)).isEqualTo(new Kept(5, 5));
         assertThat(doubts).anyMatch(millis -> millis > 35_000);
     }
 
     @Test
-    void twoClocksThatWereAlwaysAheadAreFollowedWithAWarning() {
+    void twoClocksThatWereAlwaysAheadAreFollowedOnlyWithADoubt() {
         assertThat(restored(Warehouse.SHARED, Wrong.AHEAD_SINCE_THE_START)).isEqualTo(new Kept(0, 0));
         assertThat(doubts).anyMatch(millis -> millis < -35_000);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"BEHIND_SINCE_THE_START", "AHEAD_SINCE_THE_START"})
+    void aTimeInDoubtIsRefusedEvenIfDamageIsToBeSkipped(Wrong wrong) {
+        for (Warehouse warehouse : List.of(Warehouse.SHARED, Warehouse.UNDATED)) {
+            play(warehouse, wrong, (shop, sale) -> {
+                Restore.Choice skipping =
+                        new Restore.Choice(Optional.empty(), sale.choice().beforeMillis(), _ -> {});
+                return assertThatThrownBy(() -> shop.world.backups.fromStore(skipping))
+                        .isInstanceOf(TimeInDoubt.class);
+            });
+        }
+    }
+
     @Test
-    void rightClocksCauseNoWarning() {
+    void rightClocksCauseNoDoubt() {
         BeyondARestoreTest.outcome(ONE_SHARD, Plant.NONE, shop -> {
             BackupTest.turnOn(shop, Duration.ofDays(7), false);
             shop.sell(3);
@@ -98,12 +112,7 @@ class OutvotedClockTest {
     }
 
     private Restore.Choice now(Shop shop) {
-        return new Restore.Choice(
-                Optional.empty(),
-                shop.world.story.now().toEpochMilli(),
-                Restore.DamageHandler.REFUSE,
-                Optional.empty(),
-                doubts::add);
+        return BackupTest.beforeByMostClocks(shop, doubts::add);
     }
 
     private Kept restored(Warehouse warehouse, Wrong wrong) {
