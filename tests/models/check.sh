@@ -232,6 +232,7 @@ way_back() {
 quick() {
   regions
   founding
+  way_back
   model=new-shards
   check 1 -DNO_PINNED_PARENT
   check 0

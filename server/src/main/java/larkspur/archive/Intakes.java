@@ -26,6 +26,9 @@ public interface Intakes {
     /** Of a shard that this node leads. Each recovery raises it. */
     int timelineOf(int shard);
 
+    /** The id that the cluster keeps through restores. Empty unless this node leads the shard. */
+    Optional<String> lineageOf(int shard);
+
     List<Integer> nodesOf(int shard);
 
     /** Whether the cluster is this one node. */

@@ -144,19 +144,22 @@ final class Labels {
         boolean mayWrite = intakes.leads(KEEPER);
         Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
         MovableStore.Places places = objectStore.places();
+        Optional<String> lineage = intakes.lineageOf(KEEPER);
 
         archiveWorker.run(
                 () -> {
                     ObjectStore store = objectStore.at(places);
                     if (known.getSettled()) {
-                        return new Home(
-                                places,
-                                store,
-                                Home.labelAt(store, places.archive().plainEndpoint(), known));
+                        Label here = Home.labelAt(store, places.archive().plainEndpoint(), known);
+                        lineage.ifPresent(owner -> Owners.recordIfWritable(store, here.getId(), owner));
+                        return new Home(places, store, here);
                     }
                     String id = mayWrite && !has(store, known.getId())
                             ? write(store, fresh)
                             : require(store, known.getId());
+                    if (lineage.isPresent()) {
+                        Owners.record(store, id, lineage.get());
+                    }
                     return new Home(places, store, sighting.setId(id).build());
                 },
                 seen -> {

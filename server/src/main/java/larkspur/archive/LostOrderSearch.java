@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -131,8 +132,13 @@ final class LostOrderSearch {
                 readNext(files);
                 return;
             }
+            Optional<String> lineage = intakes.lineageOf(shard);
+            if (lineage.isEmpty()) {
+                giveUp();
+                return;
+            }
             worker.run(
-                    () -> home.within(files::list),
+                    () -> home.within(() -> files.list(lineage.get())),
                     all -> all.ifPresentOrElse(
                             names -> {
                                 listedIn = known.getTimeline();

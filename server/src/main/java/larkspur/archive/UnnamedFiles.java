@@ -3,9 +3,9 @@ package larkspur.archive;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
@@ -27,25 +27,29 @@ record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finde
     private static final int SENT_AT_ONCE = 128;
     private static final int MOST_SENT_BYTES = 256 << 10;
 
-    record File(String archive, ByteString name) {}
+    /** @param isOwned whether the archive's folder names this cluster as its owner */
+    record File(String archive, ByteString name, boolean isOwned) {}
 
-    List<File> list() throws IOException {
-        Set<File> files = new LinkedHashSet<>();
+    List<File> list(String lineage) throws IOException {
+        Map<Map.Entry<String, ByteString>, File> files = new LinkedHashMap<>();
         // Each cluster that was restored from before the archive's label has drawn an id of its own.
         for (String archive : Labels.idsIn(home.store())) {
-            home.orders(archive, folder).list().forEach(name -> files.add(new File(archive, name)));
+            boolean isOwned = Owners.isOwner(home.store(), archive, lineage);
+            home.orders(archive, folder)
+                    .list()
+                    .forEach(name -> files.put(Map.entry(archive, name), new File(archive, name, isOwned)));
         }
         for (Slice slice : known.getSlicesList()) {
             for (Run index : Index.parseFrom(slice.getIndex()).getRunsList()) {
                 try {
                     Walk.filesNamedBy(home.indexes(known.getArchive(), folder), slice, index)
-                            .forEach(name -> files.remove(new File(known.getArchive(), name)));
+                            .forEach(name -> files.remove(Map.entry(known.getArchive(), name)));
                 } catch (IOException _) {
                     // The files of a lost index count as unnamed. The scrubber reports the loss.
                 }
             }
         }
-        return List.copyOf(files);
+        return List.copyOf(files.values());
     }
 
     /** The shard's orders in a file. There are none if an operator has deleted it, as one that is damaged beyond repair. */
@@ -71,7 +75,8 @@ record UnnamedFiles(Home home, int folder, ShardRange range, Lookup known, Finde
      */
     Reattach.Builder firstOf(File file, List<Entry> orders, Consumer<IOException> onUnknown) {
         Reattach.Builder some = Reattach.newBuilder()
-                .setOtherArchive(List.of(home.id(), known.getArchive()).contains(file.archive) ? "" : file.archive);
+                .setOtherArchive(List.of(home.id(), known.getArchive()).contains(file.archive) ? "" : file.archive)
+                .setWasOwnArchive(file.isOwned);
         int bytes = 0;
         for (Entry order : orders.subList(0, Math.min(SENT_AT_ONCE, orders.size()))) {
             some.addCopies(Copy.newBuilder().setKey(order.getKey()).setRow(order.getRow()));

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import larkspur.archive.Intakes;
 import larkspur.directory.Directory;
 import larkspur.engine.Saga;
+import larkspur.engine.fence.GroupFence;
 import larkspur.engine.routing.Requests;
 import larkspur.engine.transactions.StoreId;
 import larkspur.feed.Outboxes;
@@ -49,6 +50,11 @@ record IntakesView(
         return saga.fenceOf(placement.groupOf(new StoreId(Intake.NAME, shard)))
                 .map(fence -> fence.fence().timeline())
                 .orElse(0);
+    }
+
+    @Override
+    public Optional<String> lineageOf(int shard) {
+        return saga.fenceOf(placement.groupOf(new StoreId(Intake.NAME, shard))).map(GroupFence::lineage);
     }
 
     @Override

@@ -75,6 +75,11 @@ class ArchiveStartTest {
         }
 
         @Override
+        public Optional<String> lineageOf(int shard) {
+            return Optional.empty();
+        }
+
+        @Override
         public int self() {
             return 0;
         }

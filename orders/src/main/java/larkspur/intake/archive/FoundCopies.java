@@ -67,8 +67,10 @@ final class FoundCopies {
             }
         }
         if (known == null) {
-            if (found.getOtherArchive().isEmpty() && (indexed != null || !ArchiveLookups.reach(tx, order.stamp()))) {
+            boolean isOwn = found.getOtherArchive().isEmpty() || found.getWasOwnArchive();
+            if (isOwn && (indexed != null || !ArchiveLookups.reach(tx, order.stamp()))) {
                 LostOrders.bringBack(tx, order, archived);
+                noteFormerArchive(tx, found.getOtherArchive());
             }
             return;
         }

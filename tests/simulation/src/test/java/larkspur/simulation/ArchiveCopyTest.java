@@ -29,12 +29,17 @@ class ArchiveCopyTest {
     private static final Plan PLAN = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 20);
     private static final Duration WEEK = Duration.ofDays(7);
 
+    /** The label, and the file that names its owner. */
+    private static final int WITHOUT_A_COPY = 2;
+
     @Test
     void eachFileOfEitherStoreInTurnIsDeletedDamagedAndCutShortAndEveryOrderReadsAsBefore() {
         withArchivedOrders((shop, placed) -> {
             List<SeenOrder> before = shop.read(placed);
             List<Map<String, byte[]>> stores = List.of(shop.world.objectStores.files(), copies(shop));
-            assertThat(stores.getLast()).hasSize(stores.getFirst().size() - 1).hasSizeGreaterThan(6);
+            assertThat(stores.getLast())
+                    .hasSize(stores.getFirst().size() - WITHOUT_A_COPY)
+                    .hasSizeGreaterThan(6);
 
             for (Map<String, byte[]> files : stores) {
                 for (String name : List.copyOf(files.keySet())) {
@@ -103,7 +108,7 @@ class ArchiveCopyTest {
             assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
             shop.idle(130);
             assertThat(troubles(shop)).anyMatch(trouble -> trouble.contains(missing + " is missing"));
-            assertThat(copies(shop)).hasSize(files.size() - 1);
+            assertThat(copies(shop)).hasSize(files.size() - WITHOUT_A_COPY);
 
             files.put(missing, kept);
             shop.idle(70);
@@ -118,7 +123,7 @@ class ArchiveCopyTest {
     void theNodesWarnFromTheMomentThatThereIsABackupUntilEveryEarlierFileHasItsCopy(Trouble trouble) {
         Shop.run(PLAN, Plant.NONE, shop -> {
             archiveSome(shop);
-            int files = shop.world.objectStores.files().size() - 1;
+            int files = shop.world.objectStores.files().size() - WITHOUT_A_COPY;
             assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
             shop.world.backupStore.setTrouble(trouble);
 

@@ -145,6 +145,38 @@ class ArchiveRestoreTest {
         });
     }
 
+    /** A shard 0 that is restored empty lacks the label in the same way. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ordersComeBackFromUnderAForgottenIdUnlessThatIsAnotherClusters(boolean isOwn) {
+        Plan plan = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 12_000);
+        List<Integer> statuses = BeyondARestoreTest.outcome(plan, Plant.NONE, shop -> {
+            Backups.Copy withoutLabel = shop.world.backups.take();
+            archiveAfter(shop, Optional.of(AGE));
+            List<Exchange> placed = placeOrders(shop, 3);
+            awaitOrdersOnNodes(shop, 0);
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+            Map<String, byte[]> files = shop.world.objectStores.files();
+            if (!isOwn) {
+                String owner = files.keySet().stream()
+                        .filter(name -> name.contains("/owner-"))
+                        .findAny()
+                        .orElseThrow();
+                files.put(owner + "0", files.remove(owner));
+            }
+
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(withoutLabel);
+            archiveAfter(shop, Optional.of(AGE));
+            shop.idle(20);
+            return placed.stream()
+                    .map(placing -> shop.readOnce(placing.getOrders(0)).getHttpStatus())
+                    .toList();
+        });
+
+        assertThat(statuses).hasSize(3).allMatch(status -> (status == 200) == isOwn);
+    }
+
     @Test
     void aShardKeepsToItsIdIfTheLabelsShardIsRestoredFromEarlier() {
         Plan plan = Plan.scripted(

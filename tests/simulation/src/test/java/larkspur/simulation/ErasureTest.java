@@ -714,6 +714,30 @@ class ErasureTest {
         assertThat(seen).hasSize(3).allMatch(SeenOrder::getErased);
     }
 
+    @Test
+    void anErasureReachesTheFilesUnderAnIdThatARestoreHasForgotten() {
+        String left = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.objectStores.neverStall();
+            eraseWithinAMinute(shop);
+            Backups.Copy withoutLabel = shop.world.backups.take();
+            archiveOrdersOfBoth(shop, 1);
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(withoutLabel);
+            archiveAfter(shop, Duration.ofSeconds(2));
+            shop.idle(10);
+
+            place(shop, ERASED, 1);
+            shop.awaitRest();
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(WITHIN_SECONDS);
+            return archiveText(shop);
+        });
+
+        assertThat(left.contains(secretOf(KEPT))).isTrue();
+        assertThat(left.contains(secretOf(ERASED))).isFalse();
+    }
+
     /** An order that may have been booked can't be erased yet. */
     @ParameterizedTest
     @CsvSource({"lose_reply reserve, 202", "refuse book, 202", "lose_reply book, 409"})
