@@ -22,6 +22,11 @@ public interface Backend {
         return false;
     }
 
+    /** For each currency whose minor units the provider can't count singly, the number that every amount must be a multiple of. */
+    default Map<String, Long> amountSteps() {
+        return Map.of();
+    }
+
     /** A cheap read with no effect. */
     void checkHealth() throws ProviderFailure;
 

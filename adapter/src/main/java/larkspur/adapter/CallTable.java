@@ -17,6 +17,8 @@ record CallTable(Database database) {
 
     private static final int MOST_PAGE_ROWS = 300;
 
+    private static final int MOST_LOOK_UP_ROWS = 1000;
+
     /** Half of what a node reads of one answer. */
     private static final int FULL_PAGE_BYTES = 128 << 10;
 
@@ -71,22 +73,69 @@ record CallTable(Database database) {
                 .isEmpty();
     }
 
-    /** The answer to a look-up. */
-    ObjectNode ofOrder(String order) {
+    /** Lists a call that the provider has and the database has lost, without a key of its own. */
+    void putBack(Attempt lost, String order, String customer) {
+        var _ = database.query(
+                "INSERT INTO calls (order_id, customer, key, operation) VALUES (?, ?, ?, ?)",
+                _ -> true,
+                order,
+                customer,
+                lost.key(),
+                lost.operation().word());
+    }
+
+    Optional<Plans.Amount> lastAmount(String order, Operation operation) {
+        return database
+                .query(
+                        "SELECT amount, currency FROM calls WHERE order_id = ? AND operation = ? AND amount IS NOT NULL"
+                                + " AND currency IS NOT NULL ORDER BY id DESC LIMIT 1",
+                        row -> new Plans.Amount(row.getLong(1), row.getString(2)),
+                        order,
+                        operation.word())
+                .stream()
+                .findFirst();
+    }
+
+    boolean hasKeyWith(String order, String text) {
+        return !database.query(
+                        "SELECT FROM calls WHERE order_id = ? AND strpos(key, ?) > 0 LIMIT 1", _ -> true, order, text)
+                .isEmpty();
+    }
+
+    /**
+     * The answer to a look-up. A key that changes gets a higher version, so it may come on two pages, and is never skipped.
+     *
+     * @param cursor null for a node that takes no pages, and "" for the first page
+     */
+    ObjectNode ofOrder(String order, @Nullable String cursor) {
+        List<Listed> rows = database.query(
+                """
+                SELECT * FROM (
+                    SELECT (lpad(coalesce(k.version, 0)::text, 19, '0') || ' ' || c.key || ' ' || c.operation) COLLATE "C" AS place,
+                        jsonb_strip_nulls(jsonb_build_object(
+                            'key', c.key, 'operation', c.operation, 'reason', max(c.reason), 'memo', max(c.memo),
+                            'amount', max(c.amount)::text))
+                            || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + """
+                    WHERE c.order_id = ? AND c.operation <> ? GROUP BY c.key, c.operation, k.version, k.verdict) listed
+                WHERE place > ? ORDER BY place LIMIT ?::int""",
+                row -> new Listed(row.getString(1), row.getString(2)),
+                order,
+                LOOK_UP,
+                cursor == null ? "" : cursor,
+                cursor == null ? null : MOST_LOOK_UP_ROWS);
         ObjectNode answer = JsonMapper.shared().createObjectNode();
         ArrayNode verdicts = answer.putArray("verdicts");
         ArrayNode unanswered = answer.putArray("unanswered");
-        database.query(
-                """
-                SELECT k.version, k.verdict IS NOT NULL,
-                    jsonb_strip_nulls(jsonb_build_object(
-                        'key', c.key, 'operation', c.operation, 'reason', max(c.reason), 'memo', max(c.memo)))
-                        || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + "WHERE c.order_id = ? AND c.operation <> ?"
-                        + " GROUP BY c.key, c.operation, k.version, k.verdict ORDER BY k.version",
-                row -> (row.getBoolean(2) ? verdicts : unanswered)
-                        .add(JsonMapper.shared().readTree(row.getString(3))),
-                order,
-                LOOK_UP);
+        int bytes = 0;
+        for (Listed row : rows) {
+            JsonNode call = JsonMapper.shared().readTree(row.json);
+            (call.has("result") ? verdicts : unanswered).add(call);
+            bytes += row.json.getBytes(UTF_8).length;
+            if (cursor != null
+                    && (bytes >= FULL_PAGE_BYTES || verdicts.size() + unanswered.size() == MOST_LOOK_UP_ROWS)) {
+                return answer.put("next_cursor", row.cursor);
+            }
+        }
         return answer;
     }
 

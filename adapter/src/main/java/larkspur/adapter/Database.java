@@ -85,6 +85,10 @@ public final class Database implements AutoCloseable {
                 IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'calls'::regclass AND attname = 'memo') THEN
                     ALTER TABLE calls ADD memo text;
                 END IF;
+                IF obj_description('keys'::regclass, 'pg_class') IS NULL THEN
+                    UPDATE keys SET plan = plan || '{"return_url": ""}' WHERE state IN ('decided', 'closed') AND plan ->> 'return_url' <> '';
+                    COMMENT ON TABLE keys IS 'The plan of a key that has ended has no return_url.';
+                END IF;
             END $$""";
 
     /** A commit must be durable before the adapter acts on it, or else warn. A frozen adapter must not keep a caller locked. */

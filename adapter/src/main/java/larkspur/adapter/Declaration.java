@@ -17,14 +17,15 @@ record Declaration(Database database) {
                 .getFirst();
     }
 
-    ObjectNode of(Set<Operation> operations, boolean takesAmendments) {
+    ObjectNode of(Set<Operation> operations, Backend backend) {
         Set<String> abilities = new TreeSet<>(ABILITIES);
         if (operations.contains(Operation.DISPATCH)) {
             abilities.add("dispatch");
         }
-        if (takesAmendments) {
+        if (backend.takesAmendments()) {
             abilities.add("amendments");
         }
+        backend.amountSteps().forEach((currency, step) -> abilities.add("amount_step:" + currency + ":" + step));
         return JsonMapper.shared().createObjectNode().put("id", id()).putPOJO("abilities", abilities);
     }
 }

@@ -47,7 +47,7 @@ record FenceTable(Database database) {
         } else {
             LOG.error(
                     "The database has lost a call of {} that was answered, as after a restore, so it drops its fences."
-                            + " Rebuild its rows from the provider's records, and run 'larkspur recover'",
+                            + " Run 'larkspur recover'",
                     caller);
             tx.run("DELETE FROM fences");
         }

@@ -19,6 +19,26 @@ record JobTable(Database database) {
                 booking.body().toString());
     }
 
+    /** Returns false if an undo of the order's booking or reservation has begun. */
+    boolean putUnlessUndone(Call dispatch) {
+        return !database.query(
+                        """
+                        INSERT INTO jobs SELECT ?, ?, ? WHERE NOT EXISTS (
+                            SELECT FROM keys WHERE order_id = ? AND operation IN ('unbook', 'release') AND plan IS NOT NULL AND state <> 'closed')
+                        ON CONFLICT (key) DO UPDATE SET body = excluded.body RETURNING 1""",
+                        _ -> true,
+                        dispatch.key(),
+                        dispatch.order(),
+                        dispatch.body().toString(),
+                        dispatch.order())
+                .isEmpty();
+    }
+
+    /** For the transaction that stores this key's verdict "dispatched". Until then a look-up may call the dispatch off, and the next needs the job. */
+    static void deleteDispatched(Database.Transaction tx, String key) {
+        tx.run("DELETE FROM jobs WHERE order_id = (SELECT order_id FROM keys WHERE key = ?)", key);
+    }
+
     Optional<ObjectNode> find(String key) {
         return database
                 .query(

@@ -68,7 +68,7 @@ final class KeptJobs {
 
         @Override
         public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-            return book.standingAtProvider(call);
+            return asNodesSee(call, book.standingAtProvider(call));
         }
 
         @Override
@@ -108,53 +108,54 @@ final class KeptJobs {
             for (Attempt kept : earlier) {
                 Optional<ObjectNode> body = kept.ended("booked") ? jobs.find(kept.key()) : Optional.empty();
                 if (body.isPresent()) {
-                    return switch (book.prepare(booking(call.key(), body.get()), asBackendSees(earlier))) {
-                        case Plan plan -> marked(plan, call.order(), kept.key());
-                        case Verdict verdict -> asDispatch(verdict);
-                    };
+                    return prepare(call, kept.key(), body.get(), earlier);
                 }
             }
+            // The warehouse never heard of a job that a restore has lost, so the dispatch repeats its lines and
+            // address.
+            if (call.awaitsDispatch()
+                    && earlier.stream().noneMatch(made -> made.ended("booked") && !isKept(made))
+                    && jobs.putUnlessUndone(call)) {
+                return prepare(call, call.key(), call.body().deepCopy().asObject(), earlier);
+            }
             return NOTHING;
+        }
+
+        private Prepared prepare(Call dispatch, String job, ObjectNode body, List<Attempt> earlier)
+                throws ProviderFailure {
+            return switch (book.prepare(booking(dispatch.key(), body), asBackendSees(earlier))) {
+                case Plan plan -> marked(plan, dispatch.order(), job);
+                case Verdict verdict -> asDispatch(verdict);
+            };
         }
 
         @Override
         public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
             return book.standingAtProvider(call).stream()
-                    .map(made -> new Attempt(
-                            made.key(),
-                            Operation.DISPATCH,
-                            made.plan(),
-                            made.verdict().map(KeptJobs::asDispatch)))
+                    .map(KeptJobs::asDispatch)
                     .toList();
         }
 
         @Override
         public Verdict execute(Plan plan) throws ProviderFailure {
-            return jobs.find(plan.get(JOB)).isEmpty() ? NOTHING : ended(plan, book.execute(unmarked(plan)));
+            return jobs.find(plan.get(JOB)).isEmpty() ? NOTHING : asDispatch(book.execute(unmarked(plan)));
         }
 
         @Override
         public Optional<Verdict> settle(Plan plan) throws ProviderFailure {
-            return book.settle(unmarked(plan)).map(verdict -> ended(plan, verdict));
+            return book.settle(unmarked(plan)).map(KeptJobs::asDispatch);
         }
 
         @Override
         public void callOff(Plan plan) throws ProviderFailure {
             book.callOff(unmarked(plan));
         }
-
-        private Verdict ended(Plan plan, Verdict booking) {
-            if (booking.result().equals("booked")) {
-                jobs.deleteAllOf(plan.get(ORDER));
-            }
-            return asDispatch(booking);
-        }
     }
 
     private final class Cancel implements Action {
         @Override
         public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
-            if (call.body().path("reason").asString("").equals("erased")) {
+            if (call.isErasure()) {
                 jobs.deleteAllOf(call.order());
             }
             String of = call.text("of");
@@ -174,7 +175,7 @@ final class KeptJobs {
 
         @Override
         public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-            return unbook.standingAtProvider(call);
+            return asNodesSee(call, unbook.standingAtProvider(call));
         }
 
         @Override
@@ -221,6 +222,21 @@ final class KeptJobs {
                                 call.verdict().map(verdict -> verdict.with("result", "booked")))
                         : call)
                 .toList();
+    }
+
+    /** The warehouse's booking is a dispatch if it was made under a dispatch's key. Any other is from a cluster at version 5. */
+    private static List<Attempt> asNodesSee(Call call, List<Attempt> bookings) {
+        return bookings.stream()
+                .map(made -> made.key().startsWith(call.order() + "-dispatch") ? asDispatch(made) : made)
+                .toList();
+    }
+
+    private static Attempt asDispatch(Attempt booking) {
+        return new Attempt(
+                booking.key(),
+                Operation.DISPATCH,
+                booking.plan(),
+                booking.verdict().map(KeptJobs::asDispatch));
     }
 
     private static Verdict asDispatch(Verdict booking) {

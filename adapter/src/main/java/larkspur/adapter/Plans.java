@@ -1,10 +1,34 @@
 package larkspur.adapter;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a backend see what its database has had to do with, such as which of a provider's accounts, and give it back what it has lost. */
 public record Plans(Database database) {
+    /** The sum that a call has named. */
+    public record Amount(long minorUnits, String currency) {}
+
+    /** The order's calls that have a verdict or are in doubt. */
+    public List<Attempt> attemptsOf(String order) {
+        return new KeyTable(database).attemptsOf(order);
+    }
+
+    /** That of the order's latest such call, whatever has become of the call. */
+    public Optional<Amount> lastAmount(String order, Operation operation) {
+        return new CallTable(database).lastAmount(order, operation);
+    }
+
+    /** Whether the key of any of the order's calls contains this text. */
+    public boolean hasKeyWith(String order, String text) {
+        return new CallTable(database).hasKeyWith(order, text);
+    }
+
+    /** Stores an undo of this decided call, whose effect the provider shows to have ended. The last guard then no longer counts it. */
+    public void putBackUndo(Attempt ended, Verdict verdict) {
+        new KeyTable(database).putBackUndo(ended, verdict);
+    }
+
     /** The newest come first. */
     public List<Plan> latest(Operation operation, int most) {
         return new KeyTable(database).latestPlans(operation, most);
@@ -12,9 +36,13 @@ public record Plans(Database database) {
 
     /**
      * Stores a call that has executed at the provider, and whose plan no key has. If its key has another plan and no verdict, the provider
-     * turned that one away before the key was sent again, so it is replaced.
+     * turned that one away before the key was sent again, so it is replaced. A call that has no verdict yet is only listed as unanswered.
      */
     public void putBack(Attempt lost, String order, String customer, @Nullable String clientKeyDigest) {
-        new KeyTable(database).putBack(lost, order, customer, clientKeyDigest, true);
+        if (lost.verdict().isPresent()) {
+            new KeyTable(database).putBack(lost, order, customer, clientKeyDigest, true);
+        } else {
+            new CallTable(database).putBack(lost, order, customer);
+        }
     }
 }

@@ -47,9 +47,7 @@ final class Routes {
         }
         routes.put("POST /v1/lookup", this::lookUp);
         routes.put("GET /v1/lookup", health);
-        routes.put(
-                "GET /v1/adapter",
-                _ -> Answers.json(200, new Declaration(database).of(actions.keySet(), backend.takesAmendments())));
+        routes.put("GET /v1/adapter", _ -> Answers.json(200, new Declaration(database).of(actions.keySet(), backend)));
         routes.put("POST /v1/fence", this::install);
         LeaseTable leases = new LeaseTable(database);
         routes.put(
@@ -147,11 +145,17 @@ final class Routes {
         if (close != null) {
             calls.admit(request.headers(), CallTable.LOOK_UP, close, body);
         }
-        backend.putBackLostCalls(order, Input.customerIn(body));
-        if (close != null) {
-            protocol.review(protocol.close(close, order));
+        String cursor = body.path("cursor").stringValue(null);
+        Input.require(cursor == null || cursor.indexOf(0) < 0, "cursor must be the next_cursor of an earlier page");
+        if (cursor == null || cursor.isEmpty()) {
+            backend.putBackLostCalls(order, Input.customerIn(body));
+            if (close == null) {
+                protocol.putBackLostCalls(order, Input.customerIn(body));
+            } else {
+                protocol.review(protocol.close(close, order));
+            }
         }
-        return Answers.json(200, calls.ofOrder(order));
+        return Answers.json(200, calls.ofOrder(order, cursor));
     }
 
     private HttpResponse install(HttpRequest request) {

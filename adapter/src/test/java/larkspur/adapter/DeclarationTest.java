@@ -35,18 +35,21 @@ class DeclarationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.5.0"})
-    void theTablesOfAnEarlierReleaseKeepTheirCallsAndTakeMemos(String release) throws IOException, SQLException {
+    @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
+    void theTablesOfAnEarlierReleaseKeepTheirCallsTakeMemosAndLoseReturnUrls(String release)
+            throws IOException, SQLException {
         try (var postgres = new Postgres();
                 InputStream tables = requireNonNull(getClass().getResourceAsStream("/tables-of-" + release + ".sql"))) {
             String url = postgres.createDatabase();
             try (Connection connection = DriverManager.getConnection(url)) {
                 new Database.Transaction(connection).run(new String(tables.readAllBytes(), UTF_8) + """
                         INSERT INTO calls (order_id, customer, key, operation) VALUES ('ord_1', 'ada', 'old', 'reserve');
-                        INSERT INTO keys (key, order_id, state, operation, verdict)
-                            VALUES ('old', 'ord_1', 'decided', 'reserve', '{"result": "reserved"}')""");
+                        INSERT INTO keys (key, order_id, state, operation, verdict, plan)
+                            VALUES ('old', 'ord_1', 'decided', 'reserve', '{"result": "reserved"}',
+                                '{"job": "job_1", "return_url": "https://shop.example/ada"}')""");
             }
             try (var adapter = new TestAdapter(new ExampleWarehouse(), url)) {
+                assertThat(postgres.dump(url)).contains("job_1").doesNotContain("shop.example");
                 String longest = "m".repeat(4096);
                 assertThat(adapter.get("adapter").field("id")).isNotEmpty();
                 assertThat(adapter.post("unbook", "new", NOTE.formatted(longest))

@@ -34,6 +34,7 @@ final class ExampleWarehouse implements Backend {
     volatile Optional<Instant> losesAnswersAt = Optional.empty();
     Optional<Instant> booksAt = Optional.empty();
     boolean throttlesReads;
+    volatile Runnable beforeStart = () -> {};
 
     ExampleWarehouse() {
         this(false);
@@ -109,6 +110,7 @@ final class ExampleWarehouse implements Backend {
         @Override
         public Verdict execute(Plan plan) throws ProviderFailure {
             assertThat(plan.fields()).containsOnlyKeys("job", "state");
+            beforeStart.run();
             if (startsFail.isPresent()) {
                 throw new ProviderFailure(startsFail.get(), "the job was not started");
             }

@@ -273,6 +273,9 @@ public final class FakeAccount {
         if (amount > intent.path("amount_capturable").asLong()) {
             return error(400, "code", "amount_too_large");
         }
+        if (amount < 50) {
+            return error(400, "code", "amount_too_small");
+        }
         if (given.containsKey("metadata[larkspur_captured]")) {
             intent.withObjectProperty("metadata").put("larkspur_captured", given.get("metadata[larkspur_captured]"));
         }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** The adapter keeps bookings for a warehouse that ships whatever it books. */
 class KeptJobsTest {
@@ -68,6 +70,30 @@ class KeptJobsTest {
     }
 
     @Test
+    void aSlowDispatchThatIsCalledOffAsItEndsLeavesTheJobForTheNext() {
+        book();
+        warehouse.beforeStart = () -> {
+            warehouse.cancelsFail = Optional.of(ProviderFailure.Kind.UNAVAILABLE);
+            adapter.closeKey("slow");
+            warehouse.cancelsFail = Optional.empty();
+        };
+        assertThat(adapter.post("dispatch", "slow", NO_FIELDS).summary()).isEqualTo("blocked");
+        warehouse.beforeStart = () -> {};
+
+        assertThat(adapter.post("dispatch", "next", NO_FIELDS).summary()).isEqualTo("dispatched");
+        assertThat(shipped()).containsExactly("next");
+    }
+
+    @Test
+    void aJobThatAnEarlierReleaseHasDeletedTooSoonLeavesOnADispatchThatRepeatsIt() {
+        book();
+        new JobTable(adapter.database).deleteAllOf(TestAdapter.ORDER);
+
+        assertThat(adapter.post("dispatch", "whole", BOOKING.formatted("SW1A")).summary())
+                .isEqualTo("dispatched");
+    }
+
+    @Test
     void aDatabaseThatHasLostTheDispatchShipsNothingAgain() throws IOException {
         book();
         postgres.dump(url);
@@ -76,6 +102,70 @@ class KeptJobsTest {
 
         assertThat(adapter.post("dispatch", "second", NO_FIELDS).summary()).isEqualTo("dispatched");
         assertThat(shipped()).containsExactly("first");
+    }
+
+    @Test
+    void aJobThatTheDatabaseHasLostLeavesOnceOnADispatchThatRepeatsIt() throws IOException {
+        postgres.dump(url);
+        book();
+        postgres.restore(url);
+
+        assertThat(adapter.post("dispatch", "bare", NO_FIELDS).summary()).isEqualTo("nothing");
+        assertThat(adapter.post("dispatch", "whole", BOOKING.formatted("SW1A")).summary())
+                .isEqualTo("dispatched");
+        postgres.restore(url);
+        assertThat(adapter.post("dispatch", "again", BOOKING.formatted("SW1A")).summary())
+                .isEqualTo("dispatched");
+        assertThat(shipped()).containsExactly("whole");
+        assertThat(postgres.dump(url)).doesNotContain("SW1A");
+    }
+
+    @Test
+    void aJobThatWasUndoneDoesNotLeaveOnADispatchThatRepeatsIt() {
+        book();
+        adapter.post("unbook", "undo", "'of':'parcel'");
+
+        assertThat(adapter.post("dispatch", "whole", BOOKING.formatted("SW1A")).summary())
+                .isEqualTo("nothing");
+    }
+
+    @Test
+    void aLookUpShowsTheReservationAndTheDispatchThatTheDatabaseHasLost() throws IOException {
+        postgres.dump(url);
+        adapter.post("reserve", "units", "'lines':[]");
+        book();
+        adapter.post("dispatch", TestAdapter.ORDER + "-dispatch-try1", NO_FIELDS);
+        postgres.restore(url);
+
+        assertThat(adapter.post("lookup", "none", NO_FIELDS).body().findValuesAsString("result"))
+                .containsExactly("reserved", "dispatched");
+    }
+
+    @Test
+    void aLongLookUpComesInPagesToANodeThatAsksForThem() {
+        var _ = adapter.database.query("""
+                WITH tries AS (SELECT 'try' || n AS key, n FROM generate_series(1, 5000) n ORDER BY n),
+                decided AS (INSERT INTO keys (key, order_id, state, operation, verdict)
+                    SELECT key, 'ord_1', 'decided', 'check', '{"result": "in_stock"}' FROM tries WHERE n % 2 = 0)
+                INSERT INTO calls (order_id, customer, key, operation) SELECT 'ord_1', 'ada', key, 'check' FROM tries""", _ -> true);
+        JsonNode whole = adapter.post("lookup", "none", NO_FIELDS).body();
+
+        List<JsonNode> pages = new ArrayList<>();
+        for (String cursor = "";
+                cursor != null;
+                cursor = pages.getLast().path("next_cursor").stringValue(null)) {
+            pages.add(
+                    adapter.post("lookup", "none", "'cursor':'" + cursor + "'").body());
+        }
+
+        assertThat(pages).hasSizeGreaterThan(4);
+        for (String list : List.of("verdicts", "unanswered")) {
+            assertThat(pages.stream()
+                            .flatMap(page -> page.path(list).valueStream())
+                            .toList())
+                    .hasSize(2500)
+                    .isEqualTo(whole.path(list).valueStream().toList());
+        }
     }
 
     @Test
@@ -111,7 +201,7 @@ class KeptJobsTest {
         book();
         warehouse.losesAnswersAt = Optional.of(Instant.EPOCH);
         adapter.post("dispatch", "first", NO_FIELDS);
-        // As an adapter leaves it that is killed after deleting the job, and before storing the verdict.
+        // As release 0.6.0 leaves it if it is killed after deleting the job, and before storing the verdict.
         new JobTable(adapter.database).deleteAllOf(TestAdapter.ORDER);
 
         assertThat(adapter.post("unbook", "early", "'of':'parcel'").summary()).isEqualTo("500");

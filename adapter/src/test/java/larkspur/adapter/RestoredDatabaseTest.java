@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** The database goes back to a dump under a running adapter, which keeps its connections and is told nothing. */
 class RestoredDatabaseTest extends StripeFixture {
@@ -273,6 +274,72 @@ class RestoredDatabaseTest extends StripeFixture {
         try (var corrected = adapterWith(FakeStripe.KEY)) {
             assertThat(corrected.closeKey("hold")).isEqualTo("authorized");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"capture, captured", "resume, authorized"})
+    void aHoldWhoseVerdictIsLostIsNotDenied(String operation, String result) {
+        stripe.beforeNextAnswer("confirm", this::dump);
+        authorize();
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.post(operation, "later", "'of':'hold','amount':1000,'currency':'USD'")
+                        .summary())
+                .isEqualTo(result);
+    }
+
+    @Test
+    void aHoldWhoseVoidIsLostBlocksNoLaterOne() {
+        authorize();
+        dump();
+        voidHold();
+        authorizeAt(adapter, "second", GOOD_CARD);
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.post("void", "void2", "'of':'second'").summary()).isEqualTo("voided");
+        assertThat(authorizeAt(adapter, "third", GOOD_CARD).summary()).isEqualTo("authorized");
+        assertThat(lookUp().findValuesAsString("result"))
+                .containsExactly("authorized", "voided", "authorized", "voided", "authorized");
+        assertDuplicate(authorizeAt(adapter, "fourth", GOOD_CARD));
+        assertThat(money()).isEqualTo(HELD);
+    }
+
+    @Test
+    void aLookUpShowsALostCaptureWithItsAmountAndItsRefunds() {
+        String paid = "a".repeat(32);
+        String pending = "b".repeat(32);
+        authorize("cus_1/pm_good", 1000, "ISK");
+        dump();
+        adapter.post("capture", "capture", "'of':'hold','amended':true,'amount':600,'currency':'ISK'");
+        adapter.post("refund", "paid", "'refund':'ref_%s','amount':100,'currency':'ISK'".formatted(paid));
+        stripe.account.setRefunds("pending");
+        adapter.post("refund", "pending", "'refund':'ref_%s','amount':200,'currency':'ISK'".formatted(pending));
+        stripe.account.refundByHand(5000);
+        passTheMarkAndRestore(1);
+
+        JsonNode calls = lookUp();
+        assertThat(calls.findValuesAsString("result")).containsExactly("authorized", "captured", "refunded");
+        assertThat(calls.at("/verdicts/1/amount").asString()).isEqualTo("600");
+        assertThat(calls.at("/verdicts/2/key").asString()).endsWith("-ref" + paid + "-100");
+        assertThat(calls.at("/unanswered/0/key").asString()).endsWith("-ref" + pending + "-200");
+        assertThat(lookUp()).isEqualTo(calls);
+    }
+
+    @Test
+    void aLookUpTellsAnOrdersOwnCaptureFromOneByHand() {
+        authorize();
+        adapter.post("ord_3", "authorize", "other", CARD);
+        capture();
+        stripe.account.captureByHand(1000);
+        passTheMarkAndRestore(1);
+
+        assertThat(lookUp().findValuesAsString("result")).containsExactly("authorized", "captured");
+        assertThat(adapter.post("ord_3", "lookup", "none", "'other':1").body().findValuesAsString("result"))
+                .containsExactly("authorized");
+    }
+
+    private JsonNode lookUp() {
+        return adapter.post("lookup", "none", "'other':1").body();
     }
 
     private void atPage(int page, Runnable hook) {

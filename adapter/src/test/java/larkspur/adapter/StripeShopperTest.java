@@ -3,6 +3,7 @@ package larkspur.adapter;
 import static larkspur.adapter.FakeAccount.GOOD_CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import larkspur.adapter.FakeStripe.Fault;
 import larkspur.adapter.TestAdapter.Reply;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,19 @@ class StripeShopperTest extends StripeFixture {
         assertThat(pay("hold", CHALLENGED).summary()).isEqualTo("action_required");
         assertThat(capture().summary()).isEqualTo("captured");
         assertThat(money()).isEqualTo(CHARGED);
+    }
+
+    @Test
+    void theReturnUrlIsKeptOnlyWhileItsCallIsInDoubtAndNotPastAnErasure() throws IOException {
+        pay("hold", CHALLENGED);
+        voidHold();
+        assertThat(postgres.dump(databaseUrl)).doesNotContain("shop.example");
+
+        stripe.failNext("confirm", Fault.LOST_ANSWER);
+        pay("second", CHALLENGED);
+        assertThat(postgres.dump(databaseUrl)).contains("shop.example");
+        adapter.post("void", "erasure", "'of':'unused','reason':'erased'");
+        assertThat(postgres.dump(databaseUrl)).doesNotContain("shop.example");
     }
 
     @Test

@@ -200,6 +200,38 @@ class StripeStatesTest extends StripeFixture {
         assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("authorized");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAmendedOrdersWholeHoldThatIsCapturedAndRefundedByHandMakesWayToo(boolean capturesAgain) {
+        String capture = "'of':'hold','amended':true,'amount':600,'currency':'USD'";
+        authorize();
+        stripe.account.captureByHand(1000);
+        assertThat(adapter.post("capture", "first", capture).field("refusal_code"))
+                .isEqualTo("captured_for_another_amount");
+        stripe.account.refundByHand(1000);
+
+        if (capturesAgain) {
+            assertThat(adapter.post("capture", "second", capture).summary()).isEqualTo("no_hold");
+        }
+        assertThat(voidHold().summary()).isEqualTo("voided");
+        assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("authorized");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MGA, 50050", "USD, 49"})
+    void aTotalThatStripeCannotCaptureIsRefusedAndItsHoldIsNotDenied(String currency, long total) {
+        authorize(GOOD_CARD, 100_000, currency);
+
+        Reply refusal = adapter.post(
+                "capture",
+                "capture",
+                "'of':'hold','amended':true,'amount':%d,'currency':'%s'".formatted(total, currency));
+
+        assertThat(refusal.field("refusal_code")).isEqualTo("unsupported_amount");
+        assertThat(money().held()).isPositive();
+        assertThat(adapter.get("adapter").body().path("abilities").toString()).contains("amount_step:MGA:100");
+    }
+
     @Test
     void aFullChargeThatIsRefundedIsNeverMadeAgain() {
         authorize();
@@ -216,6 +248,8 @@ class StripeStatesTest extends StripeFixture {
         stripe.account.refundByHand(200);
 
         assertThat(capture().summary()).isEqualTo("captured");
+        refund("refund", "r1", 1000);
+        assertThat(authorizeAt(adapter, "next", GOOD_CARD).summary()).isEqualTo("blocked");
     }
 
     @ParameterizedTest

@@ -25,7 +25,7 @@ import larkspur.adapter.ProviderFailure.Kind;
 import larkspur.adapter.Verdict;
 
 /** Creates an unconfirmed intent, which holds nothing, and confirms it once its id has been committed. */
-record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, LostHolds lost) implements Action {
+record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Reconciler reconciler) implements Action {
     private static final Pattern TOKEN = Pattern.compile("(?:(cus_\\w+)/)?((?:pm|card)_\\w+)");
 
     /** The fields of its plans, besides the intent. Those of releases before 0.6.0 lack them. */
@@ -88,7 +88,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Lost
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
         try {
-            return lost.putBack(call);
+            return reconciler.reconcile(call);
         } catch (ProviderFailure failure) {
             throw withoutBlamingStripe(failure);
         }

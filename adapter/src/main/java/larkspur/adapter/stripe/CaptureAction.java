@@ -20,8 +20,7 @@ import larkspur.adapter.Verdict;
  * Captures an intent. Stripe does that only once, so a capture in doubt is settled by sending it again. Somebody may have captured the intent by
  * hand, so the verdict goes by the amount that Stripe has received.
  */
-record CaptureAction(Intents intents, LostHolds lost) implements Action {
-    private static final String AMENDED = "amended";
+record CaptureAction(Intents intents, Reconciler reconciler) implements Action {
     private static final Verdict CAPTURED = Verdict.of("captured");
     private static final Verdict NO_HOLD = Verdict.of("no_hold");
 
@@ -29,40 +28,38 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
     private static final Set<String> EXPIRED =
             Set.of("capture_charge_authorization_expired", "charge_expired_for_capture");
 
+    private static final Set<String> AMOUNT_REFUSED = Set.of("amount_too_small", "amount_too_large");
+
     @Override
-    public Prepared prepare(Call call, List<Attempt> earlier) {
+    public Prepared prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
         Optional<Attempt> hold = Intents.holdOf(call, earlier);
         if (hold.isPresent() && hold.get().plan().isEmpty()) {
             // A total of zero has no intent.
             return call.amount() == 0 ? CAPTURED : NO_HOLD;
         }
-        OptionalLong amount = Amounts.of(call);
-        if (hold.isEmpty() || amount.isEmpty()) {
+        if (hold.isEmpty()) {
             return NO_HOLD;
         }
-        String intent = hold.get().plan().orElseThrow().get(Intents.INTENT);
-        return new Plan(Map.of(
-                Intents.INTENT,
-                intent,
-                Intents.AMOUNT,
-                Long.toString(amount.getAsLong()),
-                AMENDED,
-                Boolean.toString(call.isAmended())));
+        long amount = Amounts.of(call).orElseThrow(() -> unsupportedAmount("its units can't express that amount"));
+        return planOf(hold.get().plan().orElseThrow().get(Intents.INTENT), amount);
+    }
+
+    /** Release 0.6.0 may settle the plan, and marks the intent only if the plan says "amended". */
+    static Plan planOf(String intent, long amount) {
+        return new Plan(Map.of(Intents.INTENT, intent, Intents.AMOUNT, Long.toString(amount), "amended", "true"));
     }
 
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-        return lost.putBack(call);
+        return reconciler.reconcile(call);
     }
 
     @Override
     public Verdict execute(Plan plan) throws ProviderFailure {
         long amount = Long.parseLong(plan.get(Intents.AMOUNT));
-        PaymentIntentCaptureParams.Builder capture =
-                PaymentIntentCaptureParams.builder().setAmountToCapture(amount);
-        if (Boolean.parseBoolean(plan.fields().get(AMENDED))) {
-            capture.putMetadata(Metadata.CAPTURED, Long.toString(amount));
-        }
+        PaymentIntentCaptureParams.Builder capture = PaymentIntentCaptureParams.builder()
+                .setAmountToCapture(amount)
+                .putMetadata(Metadata.CAPTURED, Long.toString(amount));
         PaymentIntent intent;
         try {
             intent = intents.service().capture(plan.get(Intents.INTENT), capture.build());
@@ -88,7 +85,7 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
         }
     }
 
-    /** Only a plan whose intent has been captured otherwise is called off, and Stripe refuses every copy of its request. */
+    /** Only a plan that Stripe has refused for its amount is called off, and Stripe refuses every copy of its request. */
     @Override
     public void callOff(Plan plan) {}
 
@@ -100,7 +97,18 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
         if (EXPIRED.contains(String.valueOf(refusal.getCode()))) {
             return NO_HOLD;
         }
+        if (AMOUNT_REFUSED.contains(String.valueOf(refusal.getCode()))) {
+            throw unsupportedAmount(Failures.describe(refusal));
+        }
         throw new ProviderFailure(Kind.UNDECIDED, Failures.describe(refusal));
+    }
+
+    /** The hold stands, so "no_hold" would be untrue, and would have a replay void it. */
+    private static ProviderFailure unsupportedAmount(String cause) {
+        return ProviderFailure.refusal(
+                "unsupported_amount",
+                "Stripe can't capture the order's total, and its hold stands. Settle it in Stripe's Dashboard and dismiss it: "
+                        + cause);
     }
 
     private static Verdict verdictOf(PaymentIntent intent, long amount) throws ProviderFailure {
@@ -116,7 +124,7 @@ record CaptureAction(Intents intents, LostHolds lost) implements Action {
         if (captured == amount || Holds.kept(intent).equals(Optional.of(amount))) {
             return CAPTURED;
         }
-        if (Holds.wasTakenBack(intent)) {
+        if (Holds.wasTakenBack(intent, OptionalLong.of(amount))) {
             return NO_HOLD;
         }
         throw ProviderFailure.refusal(

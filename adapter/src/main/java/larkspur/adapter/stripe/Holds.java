@@ -7,6 +7,7 @@ import com.stripe.model.PaymentIntent;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import larkspur.adapter.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -41,21 +42,35 @@ final class Holds {
                 .or(() -> chargeOf(intent).map(Charge::getAmountCaptured));
     }
 
-    /** What was captured and has not been refunded. */
-    static Optional<Long> kept(PaymentIntent intent) {
-        long refunded = chargeOf(intent).map(Charge::getAmountRefunded).orElse(0L);
-        return captured(intent).map(amount -> amount - refunded);
+    static long refunded(PaymentIntent intent) {
+        return chargeOf(intent).map(Charge::getAmountRefunded).orElse(0L);
     }
 
-    /** Whether somebody captured another amount than the order's, and has refunded all of it. The order's own capture never counts as undone. */
-    static boolean wasTakenBack(PaymentIntent intent) {
+    /** What was captured and has not been refunded. */
+    static Optional<Long> kept(PaymentIntent intent) {
+        return captured(intent).map(amount -> amount - refunded(intent));
+    }
+
+    /** Releases before 0.7.0 marked only the captures of amended orders. */
+    static boolean wasCapturedByItsOrder(PaymentIntent intent) {
+        return Metadata.get(intent.getMetadata(), Metadata.CAPTURED)
+                .filter(mark -> captured(intent).map(String::valueOf).equals(Optional.of(mark)))
+                .isPresent();
+    }
+
+    /**
+     * Whether somebody captured another amount than the order's, and has refunded all of it. The order's own capture never counts as undone.
+     *
+     * @param total what the order has asked to capture. Until it has, the intent's amount stands for that
+     */
+    static boolean wasTakenBack(PaymentIntent intent, OptionalLong total) {
+        Long own = total.isPresent() ? Long.valueOf(total.getAsLong()) : intent.getAmount();
         return Status.of(intent) == Status.SUCCEEDED
+                && own != null
                 && captured(intent)
-                        .filter(amount ->
-                                amount > 0 && intent.getAmount() != null && !amount.equals(intent.getAmount()))
-                        .filter(amount -> !Metadata.get(intent.getMetadata(), Metadata.CAPTURED)
-                                .equals(Optional.of(amount.toString())))
+                        .filter(amount -> amount > 0 && !amount.equals(own))
                         .isPresent()
+                && !wasCapturedByItsOrder(intent)
                 && kept(intent).equals(Optional.of(0L));
     }
 

@@ -36,6 +36,13 @@ final class IntentCopy implements ListMarks.Source<PaymentIntent> {
             END $$;
             """;
 
+    private static final String OF_CLIENT_KEY = """
+            order_id = ANY (?::text || ARRAY(SELECT order_id FROM stripe_intents WHERE client_key_digest = ?::text AND customer = ?))
+                AND fate IS DISTINCT FROM 'spent'""";
+
+    private static final String ITS_KEY =
+            "SELECT FROM keys k WHERE k.order_id = i.order_id AND k.operation = 'authorize' AND k.plan ->> 'intent' = i.id";
+
     /** It leaves room for two slow pages, and ends before the nodes' default --call-timeout. */
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
@@ -71,12 +78,15 @@ final class IntentCopy implements ListMarks.Source<PaymentIntent> {
 
     /** The intents that no key has, of this order and of the customer's other orders under the same client key. */
     List<Row> withoutKeys(String order, String customer, @Nullable String clientKeyDigest) {
-        return rows("""
-                order_id = ANY (?::text || ARRAY(
-                        SELECT order_id FROM stripe_intents WHERE client_key_digest = ?::text AND customer = ?))
-                    AND fate IS DISTINCT FROM 'spent'
-                    AND NOT EXISTS (
-                        SELECT FROM keys k WHERE k.order_id = i.order_id AND k.operation = 'authorize' AND k.plan ->> 'intent' = i.id)
+        return rows(OF_CLIENT_KEY + " AND NOT EXISTS (" + ITS_KEY + ")", order, clientKeyDigest, customer);
+    }
+
+    /** The same orders' intents whose keys show a hold, or may yet, and no void of it. */
+    List<Row> unvoided(String order, String customer, @Nullable String clientKeyDigest) {
+        return rows(OF_CLIENT_KEY + " AND EXISTS (" + ITS_KEY + """
+                    AND k.state <> 'closed' AND k.verdict ->> 'result' IS DISTINCT FROM 'declined'
+                    AND k.key NOT IN (
+                        SELECT of_key FROM keys WHERE order_id = i.order_id AND of_key IS NOT NULL AND verdict ->> 'result' = 'voided'))
                 """, order, clientKeyDigest, customer);
     }
 

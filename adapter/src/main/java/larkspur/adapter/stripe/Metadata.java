@@ -12,7 +12,7 @@ final class Metadata {
     static final String CUSTOMER = "larkspur_customer";
     static final String CLIENT_KEY_DIGEST = "larkspur_client_key_digest";
     static final String REFERENCE = "larkspur_reference";
-    /** Only on the intent of an amended order: what its own capture took, which may be less than the intent's amount. */
+    /** What the order's own capture took, which tells it from one that was made by hand. */
     static final String CAPTURED = "larkspur_captured";
 
     static final String REFUND = "larkspur_refund";

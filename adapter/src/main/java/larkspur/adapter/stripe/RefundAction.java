@@ -35,7 +35,11 @@ import larkspur.adapter.stripe.RefundList.Listing;
  * @param options gives all the settings of a request with that idempotency key
  */
 record RefundAction(
-        RefundList refunds, Intents intents, LostHolds lost, Claims claims, Function<String, RequestOptions> options)
+        RefundList refunds,
+        Intents intents,
+        Reconciler reconciler,
+        Claims claims,
+        Function<String, RequestOptions> options)
         implements Action {
     /** The plan's field for the refund's id. */
     private static final String REFUND = "larkspur_refund";
@@ -110,14 +114,16 @@ record RefundAction(
                 return attempt.plan();
             }
         }
-        List<Plan> plans = Stream.concat(lost.putBack(call).stream(), earlier.stream())
+        List<Plan> plans = Stream.concat(
+                        reconciler.putBackHolds(call.order(), call.text("customer"), null).stream(), earlier.stream())
                 .flatMap(attempt -> attempt.plan().stream())
                 .toList();
         boolean held = false;
         for (Plan plan : plans) {
             PaymentIntent intent = intents.read(plan);
             Optional<Long> captured = Holds.captured(intent).filter(amount -> amount > 0);
-            if (captured.isPresent() && !Holds.wasTakenBack(intent)) {
+            if (captured.isPresent()
+                    && !Holds.wasTakenBack(intent, Amounts.ofLastCapture(reconciler.plans(), call.order()))) {
                 return Optional.of(new Plan(Map.of(
                         Intents.INTENT,
                         intent.getId(),
@@ -246,11 +252,24 @@ record RefundAction(
             throw undecided(
                     plan, refund.getId() + " is for " + refund.getAmount() + ", and not " + plan.get(Intents.AMOUNT));
         }
-        if ("succeeded".equals(refund.getStatus())) {
-            return Verdict.of(REFUNDED).with("payment_reference", refund.getId());
-        }
         String state = refund.getId() + " has the status " + refund.getStatus();
-        throw isPending(refund) ? new ProviderFailure(ProviderFailure.Kind.PENDING, state) : undecided(plan, state);
+        return outcomeOf(refund)
+                .orElseThrow(() -> isPending(refund)
+                        ? new ProviderFailure(ProviderFailure.Kind.PENDING, state)
+                        : undecided(plan, state));
+    }
+
+    /** Empty while Stripe has neither paid the refund nor given it up. */
+    static Optional<Verdict> outcomeOf(Refund refund) {
+        return "succeeded".equals(refund.getStatus())
+                ? Optional.of(Verdict.of(REFUNDED).with("payment_reference", refund.getId()))
+                : Optional.of(NOT_REFUNDED).filter(_ -> RefundList.hasFailed(refund.getStatus()));
+    }
+
+    /** The plan of a refund that Stripe has already. */
+    static Plan planOfMade(String intent, String id, long amount) {
+        return new Plan(
+                Map.of(Intents.INTENT, intent, Intents.AMOUNT, Long.toString(amount), REFUND, id, GUARD, ALREADY_MADE));
     }
 
     private static ProviderFailure undecided(Plan plan, String cause) {

@@ -6,8 +6,11 @@ import com.stripe.model.StripeCollection;
 import com.stripe.param.RefundListParams;
 import com.stripe.service.RefundService;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import larkspur.adapter.Plan;
 import larkspur.adapter.ProviderFailure;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +26,25 @@ record RefundList(RefundService refunds, Intents intents) {
     }
 
     Listing find(String intent, String id) throws ProviderFailure {
+        return readUntil(
+                intent,
+                refund -> Metadata.get(refund.getMetadata(), Metadata.REFUND).equals(Optional.of(id)));
+    }
+
+    /** The oldest come first. */
+    List<Refund> all(String intent) throws ProviderFailure {
+        List<Refund> all = new ArrayList<>();
+        var _ = readUntil(intent, refund -> !all.add(refund));
+        return all.reversed();
+    }
+
+    private Listing readUntil(String intent, Predicate<Refund> wanted) throws ProviderFailure {
         RefundListParams.Builder query =
                 RefundListParams.builder().setPaymentIntent(intent).setLimit(Pages.SIZE);
         try {
             while (true) {
                 StripeCollection<Refund> page = refunds.list(query.build());
-                Optional<Refund> found = page.getData().stream()
-                        .filter(refund -> Metadata.get(refund.getMetadata(), Metadata.REFUND)
-                                .equals(Optional.of(id)))
-                        .findFirst();
+                Optional<Refund> found = page.getData().stream().filter(wanted).findFirst();
                 Optional<String> last = found.isPresent() ? Optional.empty() : Pages.lastIdIfMore(page);
                 if (last.isEmpty()) {
                     return new Listing(found, Pages.dateOf(page));

@@ -14,7 +14,7 @@ import larkspur.adapter.Verdict;
  * Reads what has become of an intent that waited for its shopper. It changes nothing, so it never needs a plan. A browser could confirm
  * a declined intent again, but the nodes void it before they go on.
  */
-record ResumeAction(Intents intents, LostHolds lost) implements Action {
+record ResumeAction(Intents intents, Reconciler reconciler) implements Action {
     @Override
     public Verdict prepare(Call call, List<Attempt> earlier) throws ProviderFailure {
         Optional<Plan> plan = Intents.holdOf(call, earlier).flatMap(Attempt::plan);
@@ -32,7 +32,7 @@ record ResumeAction(Intents intents, LostHolds lost) implements Action {
 
     @Override
     public List<Attempt> standingAtProvider(Call call) throws ProviderFailure {
-        return lost.putBack(call);
+        return reconciler.reconcile(call);
     }
 
     @Override

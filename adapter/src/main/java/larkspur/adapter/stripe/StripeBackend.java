@@ -32,7 +32,8 @@ public final class StripeBackend implements Backend {
     private final Database database;
     private final Intents intents;
     private final IntentCopy copy;
-    private final LostHolds lost;
+    private final RefundList refunds;
+    private final Reconciler reconciler;
     private final FailedRefunds failedRefunds;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
@@ -51,20 +52,21 @@ public final class StripeBackend implements Backend {
         Account account = new Account(stripe.v1().paymentIntents(), plans, secretKey);
         intents = new Intents(stripe.v1().paymentIntents(), account);
         copy = new IntentCopy(stripe.v1().paymentIntents(), account, database);
-        lost = new LostHolds(intents, copy, plans);
+        refunds = new RefundList(stripe.v1().refunds(), intents);
+        reconciler = new Reconciler(intents, copy, refunds, plans);
         failedRefunds = new FailedRefunds(stripe.v1().events(), account, copy, new ListMarks(database));
     }
 
     @Override
     public Map<Operation, Action> actions() {
         Refusals refusals = new Refusals(stripe.v1().paymentMethods(), intents.account());
-        RefundList refunds = new RefundList(stripe.v1().refunds(), intents);
         return Map.of(
-                Operation.AUTHORIZE, new AuthorizeAction(intents, copy, refusals, lost),
-                Operation.CAPTURE, new CaptureAction(intents, lost),
-                Operation.RESUME, new ResumeAction(intents, lost),
-                Operation.VOID, new VoidAction(intents, lost),
-                Operation.REFUND, new RefundAction(refunds, intents, lost, new Claims(database), this::optionsWith));
+                Operation.AUTHORIZE, new AuthorizeAction(intents, copy, refusals, reconciler),
+                Operation.CAPTURE, new CaptureAction(intents, reconciler),
+                Operation.RESUME, new ResumeAction(intents, reconciler),
+                Operation.VOID, new VoidAction(intents, reconciler, new Plans(database)),
+                Operation.REFUND,
+                        new RefundAction(refunds, intents, reconciler, new Claims(database), this::optionsWith));
     }
 
     @Override
@@ -73,8 +75,13 @@ public final class StripeBackend implements Backend {
     }
 
     @Override
+    public Map<String, Long> amountSteps() {
+        return Amounts.STEPS;
+    }
+
+    @Override
     public void putBackLostCalls(String order, String customer) throws ProviderFailure {
-        lost.putBack(order, customer, null);
+        reconciler.putBackHolds(order, customer, null);
     }
 
     @Override

@@ -1,0 +1,130 @@
+package larkspur.adapter.stripe;
+
+import com.stripe.model.PaymentIntent;
+import com.stripe.model.Refund;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import larkspur.adapter.Attempt;
+import larkspur.adapter.Call;
+import larkspur.adapter.Operation;
+import larkspur.adapter.Plan;
+import larkspur.adapter.Plans;
+import larkspur.adapter.ProviderFailure;
+import larkspur.adapter.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings an order's rows in line with Stripe. A restored database may lack any hold, void, capture or refund, and nothing shows that it
+ * does. So whatever would deny or block a call because of the rows asks here first.
+ */
+record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans plans) {
+    private static final Pattern REFUND_ID = Pattern.compile("ref_[0-9a-f]{32}");
+
+    /** Covers the other orders under the call's client key too, since the last guard counts those. Returns the order's own lost holds. */
+    List<Attempt> reconcile(Call call) throws ProviderFailure {
+        String customer = call.text("customer");
+        String digest = call.optionalText("client_key_digest").orElse(null);
+        List<Attempt> lost = putBackHolds(call.order(), customer, digest);
+        for (IntentCopy.Row row : copy.unvoided(call.order(), customer, digest)) {
+            putBackOutcome(row, customer);
+        }
+        return lost;
+    }
+
+    /** Stores the holds that no key has, and returns the order's own. */
+    List<Attempt> putBackHolds(String order, String customer, @Nullable String clientKeyDigest) throws ProviderFailure {
+        copy.catchUp();
+        List<Attempt> own = new ArrayList<>();
+        for (IntentCopy.Row row : copy.withoutKeys(order, customer, clientKeyDigest)) {
+            Optional<Attempt> hold = copy.takeAsLost(row) ? settle(row) : Optional.empty();
+            hold.ifPresent(found -> plans.putBack(found, row.order(), customer, row.clientKeyDigest()));
+            hold.filter(_ -> row.order().equals(order)).ifPresent(own::add);
+        }
+        return own;
+    }
+
+    /** An intent that holds nothing yet is cancelled, since its confirmation may still be on its way, or come from its shopper. */
+    private Optional<Attempt> settle(IntentCopy.Row row) throws ProviderFailure {
+        Plan plan = planOf(row);
+        PaymentIntent intent = intents.read(plan);
+        if (!Holds.stands(intent) && Status.of(intent) != Status.CANCELED) {
+            intent = intents.cancel(plan);
+        }
+        if (!Holds.stands(intent)) {
+            copy.spend(row.intent());
+            return Optional.empty();
+        }
+        String key = Metadata.get(intent.getMetadata(), Metadata.KEY).orElse(row.intent());
+        Verdict verdict = withAmount(Holds.authorized(intent), intent, intent.getAmount());
+        return Optional.of(new Attempt(key, Operation.AUTHORIZE, Optional.of(plan), Optional.of(verdict)));
+    }
+
+    /** Stores what has become of a hold. A capture by hand is left out, since the nodes would take it as proof that the order was confirmed. */
+    private void putBackOutcome(IntentCopy.Row row, String customer) throws ProviderFailure {
+        PaymentIntent intent = intents.read(planOf(row));
+        List<Attempt> known = plans.attemptsOf(row.order());
+        if (Holds.wasCaptured(intent)
+                ? known.stream().noneMatch(call -> call.ended("captured"))
+                        && Holds.wasTakenBack(intent, Amounts.ofLastCapture(plans, row.order()))
+                : Status.of(intent) == Status.CANCELED) {
+            known.stream()
+                    .filter(hold -> isAbout(hold, Operation.AUTHORIZE, intent))
+                    .forEach(hold -> plans.putBackUndo(hold, Verdict.of("voided")));
+            return;
+        }
+        if (Holds.wasCapturedByItsOrder(intent)
+                && known.stream()
+                        .filter(call -> call.verdict().isEmpty() || call.ended("captured"))
+                        .noneMatch(call -> isAbout(call, Operation.CAPTURE, intent))) {
+            plans.putBack(captureOf(intent), row.order(), customer, null);
+        }
+        if (Holds.refunded(intent) > 0) {
+            for (Refund refund : refunds.all(intent.getId())) {
+                lostRefund(row.order(), intent, refund)
+                        .ifPresent(lost -> plans.putBack(lost, row.order(), customer, null));
+            }
+        }
+    }
+
+    private static Attempt captureOf(PaymentIntent intent) {
+        long amount = Holds.captured(intent).orElseThrow();
+        return new Attempt(
+                intent.getId() + "-captured",
+                Operation.CAPTURE,
+                Optional.of(CaptureAction.planOf(intent.getId(), amount)),
+                Optional.of(withAmount(Verdict.of("captured"), intent, amount)));
+    }
+
+    /** The nodes read a refund's id and amount from its key. They ask again about one that has no verdict, as about any that a call names. */
+    private Optional<Attempt> lostRefund(String order, PaymentIntent intent, Refund refund) {
+        String id = Metadata.get(refund.getMetadata(), Metadata.REFUND).orElse("");
+        String name = id.replace("_", "");
+        if (!REFUND_ID.matcher(id).matches() || refund.getAmount() == null || plans.hasKeyWith(order, name)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Attempt(
+                "%s-refund-%s-%d".formatted(order, name, Amounts.inMinorUnits(refund.getAmount(), intent)),
+                Operation.REFUND,
+                Optional.of(RefundAction.planOfMade(intent.getId(), id, refund.getAmount())),
+                RefundAction.outcomeOf(refund)));
+    }
+
+    /** The note of an amendment may be lost too, and the amount then tells the nodes the order's total. */
+    private static Verdict withAmount(Verdict verdict, PaymentIntent intent, @Nullable Long amount) {
+        return amount == null ? verdict : verdict.with("amount", Long.toString(Amounts.inMinorUnits(amount, intent)));
+    }
+
+    private static boolean isAbout(Attempt call, Operation operation, PaymentIntent intent) {
+        return call.operation() == operation
+                && call.plan()
+                        .filter(plan -> intent.getId().equals(plan.fields().get(Intents.INTENT)))
+                        .isPresent();
+    }
+
+    private static Plan planOf(IntentCopy.Row row) {
+        return new Plan(Map.of(Intents.INTENT, row.intent()));
+    }
+}
