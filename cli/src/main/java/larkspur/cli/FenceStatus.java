@@ -46,8 +46,7 @@ record FenceStatus(JsonNode cluster) {
                         named(shards), reason));
         shardsBy("region", missing(true))
                 .forEach((region, shards) -> out.printf(
-                        "%s has lost the fence of %s, and gets no calls. Check its address. If its adapter has lost data, rebuild"
-                                + " that from the provider's records, and then run `%s`.%n",
+                        "%s has lost the fence of %s, and gets no calls. Check its address. If its adapter has lost data, run `%s`.%n",
                         region, named(shards), recover));
         shardsBy("region", missing(false))
                 .forEach((region, shards) -> out.printf(

@@ -40,8 +40,7 @@ public final class GroupChecks {
         for (String region : leader.getLostFencesList()) {
             aboutRegion(region, findings.raise(Alarm.FENCE_LOST, region + " has lost the fence of {count group}."))
                     .setDetail(
-                            "It gets no calls. Check its address. If its adapter has lost data, rebuild that from the"
-                                    + " provider's records, and then run `larkspur recover`.");
+                            "It gets no calls. Check its address. If its adapter has lost data, run `larkspur recover`.");
         }
         for (String region : leader.getAwaitedFencesList()) {
             if (!leader.getLostFencesList().contains(region)) {

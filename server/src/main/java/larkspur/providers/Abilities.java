@@ -1,7 +1,12 @@
 package larkspur.providers;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.engine.fence.Witness;
 import larkspur.platform.Feature;
@@ -14,6 +19,8 @@ public final class Abilities {
 
     /** No cluster requires it, but no order is amended without it. */
     static final String AMENDMENTS = "amendments";
+
+    private static final Pattern AMOUNT_STEP = Pattern.compile("amount_step:([A-Z]{3}):([1-9][0-9]{0,8})");
 
     private static final Set<String> BOTH = Set.of("payment", "warehouse");
 
@@ -30,6 +37,14 @@ public final class Abilities {
     public static List<String> all() {
         return Stream.concat(REQUIRED.stream().map(Required::name), Stream.of(Batches.ABILITY, AMENDMENTS))
                 .toList();
+    }
+
+    /** For each currency that these abilities name, the number of minor units that every amount must be a multiple of. */
+    static Map<String, Long> amountSteps(Stream<String> declared) {
+        return declared.map(AMOUNT_STEP::matcher)
+                .filter(Matcher::matches)
+                .collect(Collectors.toMap(
+                        step -> step.group(1), step -> Long.valueOf(step.group(2)), Math::max, TreeMap::new));
     }
 
     /** The abilities that a cluster at this version requires of the provider, and that are not among the declared ones. */

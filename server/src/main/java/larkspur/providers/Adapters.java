@@ -2,6 +2,7 @@ package larkspur.providers;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -43,12 +44,25 @@ public final class Adapters {
                 .allMatch(heard -> heard);
     }
 
-    /** The name of an adapter that takes no amended order. */
-    public Optional<String> withoutAmendments() {
+    /** Calls back with the name of an adapter that takes no amended order. That one is asked again first, since it may just have been upgraded. */
+    public void findOneWithoutAmendments(Consumer<Optional<String>> callback) {
+        withoutAmendments()
+                .ifPresentOrElse(
+                        unable -> unable.checkFor(
+                                clusterVersion.getAsInt(),
+                                _ -> callback.accept(withoutAmendments().map(CheckedAdapter::name))),
+                        () -> callback.accept(Optional.empty()));
+    }
+
+    private Optional<CheckedAdapter> withoutAmendments() {
         return all.stream()
                 .filter(adapter -> adapter.isKnownToLack(Abilities.AMENDMENTS))
-                .map(CheckedAdapter::name)
                 .findFirst();
+    }
+
+    /** For each currency that payment counts in larger steps than its minor unit, that step. */
+    public Map<String, Long> amountSteps() {
+        return Abilities.amountSteps(all.stream().flatMap(adapter -> adapter.declared().stream()));
     }
 
     /** A sentence for each adapter that gets no calls for what it lacks. */

@@ -90,10 +90,14 @@ final class CallBatcher {
         return true;
     }
 
-    /** A key that an earlier release has spelt may have blanks. A sampled order's calls get spans, and a trace's state may have blanks too. */
+    /**
+     * A key that an earlier release has spelt may have blanks. A sampled order's calls get spans, and a trace's state may have blanks too.
+     * An amended call may have to be held back by itself.
+     */
     private static boolean fitsALine(Subject order, Call call) {
         String trace = order.traceparent();
-        return order.bodyBytes() + CallRequest.in(call).amended().size() <= LARGEST_BASKET_BYTES
+        return order.bodyBytes() <= LARGEST_BASKET_BYTES
+                && !CallRequest.in(call).isAmended()
                 && (call.key().isFirst()
                         || call.key().text("", call.operation()).chars().allMatch(each -> each > ' '))
                 && (trace.isEmpty()

@@ -3,6 +3,7 @@ package larkspur.providers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -22,11 +23,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One region's adapter, which gets no call until it has declared the {@link Abilities} that the cluster's version requires. Until then
- * its calls and health checks fail as in an outage, so orders wait. Look-ups and fences pass, since they make no effect. For the loop's
+ * its calls and health checks fail as in an outage, so orders wait. So do amended calls, while it doesn't declare that it takes them. Look-ups and fences pass, since they make no effect. For the loop's
  * thread.
  */
 final class CheckedAdapter extends ForwardingClient {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedAdapter.class);
+
+    /** The header of a call whose order has been amended. */
+    static final String AMENDED = "amended";
+
+    /** Longer than the pause between two tries of a call. */
+    private static final Duration HELD_BACK_LATELY = Duration.ofMinutes(3);
 
     private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -46,6 +53,9 @@ final class CheckedAdapter extends ForwardingClient {
 
     /** The cluster version that {@link #declared} is known to suffice for, so that a call costs one comparison. */
     private int sufficesFor;
+
+    /** When an amended call was last held back, if one has been. */
+    private OptionalLong heldBackNanos = OptionalLong.empty();
 
     /** @param name the region's in messages */
     CheckedAdapter(Loop loop, String provider, String name, HttpClient client, IntSupplier clusterVersion) {
@@ -80,7 +90,7 @@ final class CheckedAdapter extends ForwardingClient {
     }
 
     private void sendAt(int version, HttpRequest request, Duration timeout, Consumer<Result> callback) {
-        if (isAbleAt(version) || !PATHS_OF_CALLS.contains(request.path())) {
+        if ((isAbleAt(version) && !isHeldBack(request)) || !PATHS_OF_CALLS.contains(request.path())) {
             client.send(request, timeout, callback);
             return;
         }
@@ -90,12 +100,24 @@ final class CheckedAdapter extends ForwardingClient {
             if (!isAbleAt(version)) {
                 callback.accept(
                         new NotSent(failure.or(() -> shortfallAt(version)).orElseThrow()));
+            } else if (isHeldBack(request)) {
+                heldBackNanos = OptionalLong.of(loop.nanoTime());
+                callback.accept(new NotSent(lackOfAmendments()));
             } else if (loop.nanoTime() - startNanos >= timeout.toNanos()) {
                 callback.accept(new NotSent(name + " declared its abilities too late for this request"));
             } else {
                 client.send(request, timeout, callback);
             }
         });
+    }
+
+    private boolean isHeldBack(HttpRequest request) {
+        return isKnownToLack(Abilities.AMENDMENTS) && request.headers().has(AMENDED);
+    }
+
+    private String lackOfAmendments() {
+        return name
+                + " does not declare amendments, which the calls of amended orders require. Upgrade it: see docs/providers.md";
     }
 
     @Override
@@ -129,7 +151,18 @@ final class CheckedAdapter extends ForwardingClient {
 
     /** What keeps calls from this adapter, by its latest declaration. */
     Optional<String> shortfall() {
-        return declared == null ? Optional.empty() : shortfallAt(clusterVersion.getAsInt());
+        if (declared == null) {
+            return Optional.empty();
+        }
+        boolean holdsBack = isKnownToLack(Abilities.AMENDMENTS)
+                && heldBackNanos.stream().anyMatch(at -> loop.nanoTime() - at < HELD_BACK_LATELY.toNanos());
+        return shortfallAt(clusterVersion.getAsInt())
+                .or(() -> Optional.of(lackOfAmendments()).filter(_ -> holdsBack));
+    }
+
+    /** Empty while it has not been heard. */
+    Set<String> declared() {
+        return declared == null ? Set.of() : declared;
     }
 
     /** Asks the adapter now, and calls back with why a cluster at this version can't use it, if it can't. */
@@ -145,7 +178,7 @@ final class CheckedAdapter extends ForwardingClient {
     }
 
     private Optional<String> shortfallAt(int version) {
-        List<String> missing = Abilities.missing(provider, declared == null ? Set.of() : declared, version);
+        List<String> missing = Abilities.missing(provider, declared(), version);
         return missing.isEmpty()
                 ? Optional.empty()
                 : Optional.of(

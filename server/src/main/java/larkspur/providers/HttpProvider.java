@@ -8,9 +8,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -32,6 +34,7 @@ import larkspur.platform.Ticker;
 import larkspur.spi.Call;
 import larkspur.spi.Subject;
 import larkspur.spi.TraceContext;
+import larkspur.spi.v1.Verdict;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -161,6 +164,9 @@ public final class HttpProvider implements Provider {
         if (lastMillis != 0) {
             headers = headers.with("execute-before", times.ascii(lastMillis));
         }
+        if (CallRequest.in(call).isAmended()) {
+            headers = headers.with(CheckedAdapter.AMENDED, "true");
+        }
         HttpRequest request = new HttpRequest("POST", path, "", headers, bodies.of(order, id, call));
         regions.get(regionOf(order))
                 .send(request, patience, result -> callback.accept(answerTo(path, order, call, result)));
@@ -184,7 +190,7 @@ public final class HttpProvider implements Provider {
     @Override
     public void close(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
         String key = keyOf(order, call);
-        lookUp(order, key, headersOf(origin), json -> verdicts.find(json, key), callback);
+        lookUp(order, key, headersOf(origin), listed -> verdicts.find(listed, key), callback);
     }
 
     @Override
@@ -239,17 +245,63 @@ public final class HttpProvider implements Provider {
     }
 
     private void lookUp(
-            Subject order, String close, Headers headers, Function<byte[], Answer> reader, Consumer<Answer> callback) {
-        byte[] body = bodies.lookUp(order, new OrderRef(order.key()).idAscii(), close);
-        HttpRequest request = HttpRequest.post(LOOK_UP, traced(order, headers), body);
-        regions.get(regionOf(order))
-                .send(
-                        request,
-                        timeout,
-                        result -> callback.accept(
-                                result instanceof HttpResponse response
-                                        ? answerToLookUp(response, reader)
-                                        : unansweredLookUp(result)));
+            Subject order, String close, Headers headers, Function<Listed, Answer> reader, Consumer<Answer> callback) {
+        new LookUp(order, close, traced(order, headers), reader, callback).ask("");
+    }
+
+    /** Reads all pages of one look-up. Renewals and replays have no limit, so an order's calls may not fit into one answer. */
+    private final class LookUp {
+        private final Subject order;
+        private final String close;
+        private final Headers headers;
+        private final Function<Listed, Answer> reader;
+        private final Consumer<Answer> callback;
+        private final List<Verdict> decided = new ArrayList<>();
+        private final List<Verdict> unanswered = new ArrayList<>();
+        private final Set<String> cursors = new HashSet<>();
+
+        LookUp(
+                Subject order,
+                String close,
+                Headers headers,
+                Function<Listed, Answer> reader,
+                Consumer<Answer> callback) {
+            this.order = order;
+            this.close = close;
+            this.headers = headers;
+            this.reader = reader;
+            this.callback = callback;
+        }
+
+        void ask(String cursor) {
+            byte[] body = bodies.lookUp(order, new OrderRef(order.key()).idAscii(), close, cursor);
+            regions.get(regionOf(order)).send(HttpRequest.post(LOOK_UP, headers, body), timeout, result -> {
+                switch (result) {
+                    case HttpResponse response when response.status() == 200 -> take(verdicts.page(response.body()));
+                    case HttpResponse response -> callback.accept(refusedLookUp(response));
+                    default -> callback.accept(unansweredLookUp(result));
+                }
+            });
+        }
+
+        private void take(Verdicts.Page page) {
+            if (!(page.answer() instanceof Listed listed)) {
+                callback.accept(page.answer());
+                return;
+            }
+            // A call can get its verdict between two pages.
+            Set<String> keys = listed.verdicts().stream().map(Verdict::getKey).collect(Collectors.toSet());
+            unanswered.removeIf(call -> keys.contains(call.getKey()));
+            decided.addAll(listed.verdicts());
+            unanswered.addAll(listed.unanswered());
+            if (page.nextCursor().isEmpty()) {
+                callback.accept(reader.apply(new Listed(decided, unanswered)));
+            } else if (cursors.add(page.nextCursor())) {
+                ask(page.nextCursor());
+            } else {
+                callback.accept(new Unusable(LOOK_UP + ": the answer's next_cursor leads to an earlier page"));
+            }
+        }
     }
 
     /**
@@ -342,9 +394,8 @@ public final class HttpProvider implements Provider {
     }
 
     /** A look-up that is turned down says nothing of the call that it is about. */
-    private Answer answerToLookUp(HttpResponse response, Function<byte[], Answer> reader) {
+    private Answer refusedLookUp(HttpResponse response) {
         return switch (response.status()) {
-            case 200 -> reader.apply(response.body());
             case 202 -> new Pending(true);
             case 412 -> fenced(LOOK_UP, response, false);
             case 429 -> new Throttled(false);

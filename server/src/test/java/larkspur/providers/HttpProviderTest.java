@@ -109,7 +109,6 @@ class HttpProviderTest {
                 .asString();
         assertThat(spelt).matches("[A-Za-z0-9_-]{4096}");
 
-        // Together these memos are larger than the verdicts of a look-up may be.
         String entries = String.join(
                 ",",
                 Collections.nCopies(40, "{'key':'k','operation':'unbook','result':'nothing','memo':'" + spelt + "'}"));
@@ -146,7 +145,7 @@ class HttpProviderTest {
                         "/v1/book {'order':'o1','customer':'c1','lines':[{'sku':'TEA\\'POT','quantity':2}],"
                                 + "'dispatch_to':{'name':'Zoë','line1':'1 St','city':'X','postal_code':'1','country':'US'}}",
                         "/v1/capture {'order':'o1','customer':'c1','of':'k0','amount':0,'currency':'USD'}",
-                        "/v1/lookup {'order':'o1','customer':'c1','close':'k1'}");
+                        "/v1/lookup {'order':'o1','customer':'c1','close':'k1','cursor':''}");
         assertThat(sent.getFirst().headers().get("idempotency-key")).isEqualTo("k1");
         assertThat(answers).hasSize(4).allMatch(Provider.Refused.class::isInstance);
     }
@@ -397,12 +396,31 @@ class HttpProviderTest {
     }
 
     @Test
-    void anOversizedListIsNotCutShort() {
+    void aKeyIsFoundBehindAnyNumberOfVerdicts() {
         String verdict = "{'key':'k0','result':'declined'}";
-        answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
+        answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + "{'key':'k1','result':'captured'}]}"))
                 .close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers)
-                .containsExactly(new Provider.Unusable("the answer's list of verdicts is larger than 65536 bytes"));
+                .containsExactly(new Provider.Decided(
+                        Verdict.newBuilder().setResult("captured").build()));
+    }
+
+    @Test
+    void aLookUpIsReadToItsLastPageUnlessItsPagesGoRound() {
+        String first =
+                "{'verdicts':[{'key':'k0','result':'declined'}],'unanswered':[{'key':'k1','operation':'capture'}],'next_cursor':'2'}";
+        String last = "{'verdicts':[{'key':'k1','result':'captured','amount':'600'}]}";
+        HttpClient paging = (request, _, callback) -> callback.accept(
+                response(200, new String(request.body(), UTF_8).contains("\"cursor\":\"2\"") ? last : first));
+        new HttpProvider("payment", List.of(paging), Duration.ofSeconds(1)).lookUp(ORDER, answers::add);
+        answering(response(200, first)).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+
+        Provider.Listed listed = (Provider.Listed) answers.getFirst();
+        assertThat(listed.verdicts())
+                .map(verdict -> verdict.getKey() + " " + verdict.getAmount())
+                .containsExactly("k0 0", "k1 600");
+        assertThat(listed.unanswered()).isEmpty();
+        assertThat(answers.getLast()).isInstanceOf(Provider.Unusable.class);
     }
 
     @Test

@@ -20,7 +20,12 @@ final class CallLists {
     /** Half of what a node reads of one answer. */
     private static final int FULL_PAGE_BYTES = 128 << 10;
 
-    record OfOrder(List<Verdict> verdicts, List<Unanswered> unanswered) {}
+    private static final int VERDICTS_IN_A_PAGE = 500;
+
+    record OfOrder(
+            List<Verdict> verdicts,
+            List<Unanswered> unanswered,
+            @Nullable String nextCursor) {}
 
     record Unanswered(
             String key,
@@ -61,7 +66,8 @@ final class CallLists {
         this.open = open;
     }
 
-    OfOrder ofOrder(String order) {
+    /** @param cursor the number of verdicts on earlier pages, or null for all in one. The last page has the unanswered calls */
+    OfOrder ofOrder(String order, @Nullable String cursor) {
         List<LedgerLine> lines = books.linesOf(order);
         Map<String, Unanswered> unanswered = new LinkedHashMap<>();
         lines.stream()
@@ -70,7 +76,11 @@ final class CallLists {
         open.of(order).forEach(call -> add(unanswered, call.key(), call.operation(), call.contents()));
         List<Verdict> verdicts = verdictsIn(lines);
         verdicts.forEach(verdict -> unanswered.remove(verdict.key()));
-        return new OfOrder(verdicts, List.copyOf(unanswered.values()));
+        int from = cursor == null || cursor.isEmpty() ? 0 : Math.min(Integer.parseInt(cursor), verdicts.size());
+        int to = from + VERDICTS_IN_A_PAGE;
+        return cursor != null && to < verdicts.size()
+                ? new OfOrder(verdicts.subList(from, to), List.of(), Integer.toString(to))
+                : new OfOrder(verdicts.subList(from, verdicts.size()), List.copyOf(unanswered.values()), null);
     }
 
     /** The caller's calls above a position, in the order of their positions. An empty cursor asks for the first page. */

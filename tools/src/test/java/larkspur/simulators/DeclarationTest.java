@@ -49,6 +49,23 @@ class DeclarationTest {
         assertThat(warehouse.lookup().body().at("/verdicts/0/memo").asString()).isEqualTo(longest);
     }
 
+    @Test
+    void aLongLookUpComesInPagesIfItAsksForThem() {
+        for (int note = 0; note < 501; note++) {
+            warehouse.call("unbook", "o1", "k" + note, "'customer':'c1','of':'unused','reason':'shipment'");
+        }
+
+        JsonNode first = warehouse.call("lookup", "o1", null, "'cursor':''").body();
+        JsonNode last = warehouse
+                .call("lookup", "o1", null, "'cursor':" + first.get("next_cursor"))
+                .body();
+
+        assertThat(first.get("verdicts")).hasSize(500);
+        assertThat(last.findValuesAsString("key")).containsExactly("k500");
+        assertThat(last.has("next_cursor")).isFalse();
+        assertThat(warehouse.lookup().body().get("verdicts")).hasSize(501);
+    }
+
     private static JsonNode declared(Rig rig) {
         return rig.get("/v1/adapter").body();
     }

@@ -321,7 +321,10 @@ public final class OrderRecovery implements RecoveryRules {
     @Override
     public Optional<ByteString> takeUnfinished(Transaction tx, ByteString from) {
         boolean takesAll = RecoveryRow.read(tx).getRestartsStreams();
-        if (!takesAll && !mayHaveParkedWaitingOrders(tx) && !UndecidedOrders.hasUncheckedKeys(tx)) {
+        if (!takesAll
+                && !RecoveryRow.read(tx).getDoubtsAll()
+                && !mayHaveParkedWaitingOrders(tx)
+                && !UndecidedOrders.hasUncheckedKeys(tx)) {
             return Optional.empty();
         }
         List<ByteString> orders = unsealedFrom(tx, from);
@@ -395,7 +398,8 @@ public final class OrderRecovery implements RecoveryRules {
                     order,
                     note -> note.setKeyContested(
                             note.getKeyContested() || note.getUncheckedKey().isEmpty()));
-        } else if (takesAll) {
+        } else if (takesAll || RecoveryRow.read(tx).getDoubtsAll()) {
+            // An adapter that has lost calls lists none of them, so a waiting order is looked up too.
             UndecidedOrders.take(tx, order, note -> note);
         }
     }

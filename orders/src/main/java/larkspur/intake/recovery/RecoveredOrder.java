@@ -41,6 +41,7 @@ import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
+import larkspur.platform.Feature;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.Verdict;
 
@@ -191,7 +192,7 @@ final class RecoveredOrder {
     }
 
     private void recoverCapture() {
-        if (stored.free || ledger.isCaptured() || stored.charge == Charge.CHARGED) {
+        if (stored.free || ledger.isPaid() || stored.charge == Charge.CHARGED) {
             dropLettersAndWish();
             order.apply(new Fact.Captured());
         } else if (stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED)) {
@@ -242,7 +243,12 @@ final class RecoveredOrder {
         if (givenUp && !History.has(order.state(), Step.SHIPPING, Outcome.DISMISSED)) {
             order.apply(new Fact.Dismissed(List.of(Step.SHIPPING)));
         }
-        if (!givenUp && ledger.dispatch().isEmpty() && ledger.bookingAwaitedDispatch()) {
+        // The order was booked before it was confirmed, so the warehouse's adapter has lost any booking that it doesn't
+        // show.
+        boolean bookingIsLost = stored.status != Status.CONFIRMED
+                && ledger.made(Effect.BOOKING).isEmpty()
+                && Feature.DISPATCH.isOnAt(order.tx().clusterVersion());
+        if (!givenUp && ledger.dispatch().isEmpty() && (ledger.bookingAwaitedDispatch() || bookingIsLost)) {
             order.change(state -> state.awaitsDispatch = true);
         }
         ledger.dispatch().ifPresent(verdict -> order.apply(new Fact.Dispatched(verdict.getReceipt())));
@@ -321,7 +327,9 @@ final class RecoveredOrder {
 
     /** The step that waits has not begun, so the letter is intake's own. The waits run on while the order is parked. */
     private void keepWaiting() {
-        plans.keep(Effect.BOOKING);
+        if (order.state().gate() == Step.DONE) {
+            plans.onLatest(Effect.BOOKING, Action.KEEP);
+        }
         DeadLetters.removeAll(order);
         if (!hasOnlyWaited()) {
             boolean wasLeftStuck = stored.status == Status.STUCK && !note.getWentOn();

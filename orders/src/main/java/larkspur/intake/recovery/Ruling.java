@@ -30,7 +30,8 @@ final class Ruling {
         if (ledger.hasNote(Decision.CANCELLED) || stored.status == Status.CANCELLED) {
             return Optional.of(new Fact.Cancelled(ledger.reasonOfCancellation()));
         }
-        if (ledger.decline().isPresent()) {
+        // An adapter that has lost the order's hold may still show a card that was declined before it.
+        if (ledger.decline().isPresent() && (ledger.holdsMade() > 0 || !stored.hasBeenAuthorized())) {
             return ledger.decline().map(decline -> new Fact.Declined(decline.getReceipt(), decline.getCode()));
         }
         if (ledger.wasFoundSoldOut()) {

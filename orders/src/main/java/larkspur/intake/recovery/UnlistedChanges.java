@@ -10,13 +10,18 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderName;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.Transaction;
+import larkspur.spi.v1.StoredRecovery;
 
 /** After a recovery without the providers' lists, any older order may have had refunds that the shard doesn't know. */
 public final class UnlistedChanges {
     private UnlistedChanges() {}
 
     static void noteIfUnlisted(Transaction tx) {
-        if (RecoveryRow.read(tx).getReport().getFindings().getForgotLostOrders()) {
+        StoredRecovery recovery = RecoveryRow.read(tx);
+        // An adapter that has lost calls can't list them, and nodes that were restored may have lost the same ones.
+        boolean bothMayHaveLost =
+                recovery.getDoubtsAll() && recovery.getBackupEnd().getEndMillis() != 0;
+        if (recovery.getReport().getFindings().getForgotLostOrders() || bothMayHaveLost) {
             Tables.CATALOG.set(
                     tx,
                     Tables.CATALOG.get(tx).toBuilder()

@@ -1,5 +1,6 @@
 package larkspur.intake.saga;
 
+import com.google.protobuf.ByteString;
 import larkspur.events.OrderEvent.DispatchAnswered;
 import larkspur.events.OrderEvent.DispatchWanted;
 import larkspur.events.v1.Reason;
@@ -8,7 +9,9 @@ import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Versions;
 import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.waits.Amendments;
 
 /**
  * Booked goods wait at the warehouse until the order is paid for, so that none leave on a hold that may yet fail.
@@ -47,6 +50,13 @@ public final class Dispatches {
 
     /** The refused key has a verdict for good. Each refusal raises the order's version, which therefore names keys that are new. */
     static void askAgain(StoredOrder order) {
-        order.publish(new DispatchWanted(order.state().version));
+        ask(order, order.state().version);
+    }
+
+    /** An adapter that was restored may have had the only copy of the booking. So after a recovery or a refusal, the dispatch repeats it. */
+    static void ask(StoredOrder order, long round) {
+        boolean withBooking = round != 0 || Versions.timelineOf(order.state().version) != 0;
+        order.publish(
+                new DispatchWanted(round, withBooking, withBooking ? Amendments.forSteps(order) : ByteString.EMPTY));
     }
 }

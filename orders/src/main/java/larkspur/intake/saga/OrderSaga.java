@@ -11,7 +11,6 @@ import larkspur.events.Decision;
 import larkspur.events.Events;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.DispatchAnswered;
-import larkspur.events.OrderEvent.DispatchWanted;
 import larkspur.events.OrderEvent.DuplicateBlocked;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.HoldReleased;
@@ -177,7 +176,7 @@ public final class OrderSaga {
             order.publish(new OrderConfirmed(order.state().total, order.currency(), Amendments.forSteps(order)));
         }
         if ((owed & Lifecycle.DISPATCH) != 0) {
-            order.publish(new DispatchWanted(0));
+            Dispatches.ask(order, 0);
         }
         if ((owed & Lifecycle.UNDOING) != 0) {
             order.publish(stopFrom == null ? new OrderCancelled(false) : new OrderCancelled(true, stopFrom));

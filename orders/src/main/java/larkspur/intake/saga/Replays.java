@@ -149,7 +149,9 @@ public final class Replays {
 
     static void renewed(StoredOrder order, HoldRenewed hold) {
         Renewal renewal = order.state().replays.renewal();
-        OrderSaga.advance(order, new Fact.HoldRenewed(hold.holdExpiresAt(), hold.reference()));
+        // A hold that was found captured is kept, and its adapter need not name it again.
+        String reference = hold.reference().isEmpty() ? order.state().paymentReference : hold.reference();
+        OrderSaga.advance(order, new Fact.HoldRenewed(hold.holdExpiresAt(), reference));
         if (renewal != null && order.state().isUndecided()) {
             renewal.events().forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
             for (Letter letter : renewal.steps()) {

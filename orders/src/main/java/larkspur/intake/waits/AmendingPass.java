@@ -103,7 +103,9 @@ public record AmendingPass(PassWait request) {
                                 ADJUSTMENTS,
                                 "is missing: the order has some, and Larkspur prices nothing. Send them as they are to be now, or [] for none");
                     }
-                    return request.hasAmendment() ? refusalOfResult(order.state(), result(order, 0)) : Optional.empty();
+                    return request.hasAmendment()
+                            ? refusalOfResult(order.state(), order.currency(), result(order, 0))
+                            : Optional.empty();
                 })
                 .or(() -> refusalAsTooEarly(wait));
     }
@@ -141,7 +143,7 @@ public record AmendingPass(PassWait request) {
                 : Optional.empty();
     }
 
-    private Optional<Reply.Builder> refusalOfResult(OrderState order, Amendment result) {
+    private Optional<Reply.Builder> refusalOfResult(OrderState order, String currency, Amendment result) {
         String field = asked().hasAdjustments() ? ADJUSTMENTS : firstField();
         long least = order.free ? 0 : 1;
         if (result.getTotal() > order.total || result.getTotal() < least) {
@@ -151,6 +153,13 @@ public record AmendingPass(PassWait request) {
                             ? "must keep this free order's total at 0, and make it %d".formatted(result.getTotal())
                             : "must leave a total from 1 to the present %d, and make it %d"
                                     .formatted(order.total, result.getTotal()));
+        }
+        long step = request.getAmountStepsOrDefault(currency, 1);
+        if (result.getTotal() % step != 0) {
+            return refuse(
+                    field,
+                    "must leave a total that is a multiple of %d, since the payment provider counts %s in such steps, and make it %d"
+                            .formatted(step, currency, result.getTotal()));
         }
         int bytes = Amendments.withoutAddress(result).getSerializedSize();
         return bytes > MOST_NOTED_BYTES

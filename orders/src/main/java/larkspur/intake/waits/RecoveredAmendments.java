@@ -3,6 +3,7 @@ package larkspur.intake.waits;
 import java.util.Comparator;
 import java.util.List;
 import larkspur.events.Decision;
+import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Ledger;
 import larkspur.intake.v1.Amendment;
@@ -12,6 +13,9 @@ import larkspur.spi.Bytes;
 
 /** Brings an order's amendment in line with the notes of its passes. */
 final class RecoveredAmendments {
+    /** The ids of real addresses are odd. */
+    private static final long UNKNOWN_ADDRESS = 2;
+
     private RecoveredAmendments() {}
 
     /** It needs neither the order's basket nor its waits, since a booked order that has lost them is still charged the amended total. */
@@ -30,6 +34,28 @@ final class RecoveredAmendments {
                 && (noted.getReceiptsCount() >= pending.getReceiptsCount()
                         || ledger.note(Decision.PASSED, pending.getPlace()).isPresent())) {
             dropPending(order, ledger, pending.getPlace());
+        }
+    }
+
+    /**
+     * A total that payment shows to be lower than the order's comes from an amendment whose note a restored adapter has lost. Its lines and
+     * address are unknown. So the order keeps no address, and no goods are booked from what it has.
+     *
+     * @param suspected such an amendment may have been lost even if the total is the same
+     */
+    static void takeUnnoted(StoredOrder order, Ledger ledger, boolean suspected) {
+        OrderState stored = order.state();
+        long total = Math.min(stored.total, ledger.lowestTotal().orElse(stored.total));
+        if (suspected || total < stored.total) {
+            Amendment.Builder known = stored.waits.hasAmendment()
+                    ? stored.waits.getAmendment().toBuilder()
+                    : Amendment.newBuilder().setOriginalTotal(stored.total);
+            Amendment lost = known.addReceipts(Amendment.Receipt.getDefaultInstance())
+                    .setTotal(total)
+                    .setAddressId(UNKNOWN_ADDRESS)
+                    .clearShipTo()
+                    .build();
+            order.changeVisibly(state -> Amendments.putIntoEffect(state, lost));
         }
     }
 

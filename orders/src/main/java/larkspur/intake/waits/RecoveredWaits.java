@@ -1,6 +1,9 @@
 package larkspur.intake.waits;
 
+import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Operation;
@@ -49,6 +52,25 @@ public final class RecoveredWaits {
                                 .setEnd(pass));
             }
         }
+        // The warehouse's adapter would have had both the booking and the note of a pass that amends it.
+        boolean mayLackAmendment = ledger.made(Effect.BOOKING).isEmpty()
+                && ledger.dispatch().isEmpty()
+                && ledger.wasCaptureAsked()
+                && Stream.of(Step.PAYMENT, Step.STOCK, Step.SHIPPING)
+                        .anyMatch(gate -> Waits.holdsBack(order.state(), gate));
+        if (ledger.wasCaptureAsked()) {
+            passUnnoted(order, _ -> true);
+        }
+        RecoveredAmendments.takeUnnoted(order, ledger, mayLackAmendment);
+    }
+
+    /** An adapter that was restored may have lost the note of a wait that the order has left. */
+    private static void passUnnoted(StoredOrder order, Predicate<Wait> left) {
+        Waits.change(
+                order,
+                left.and(wait -> wait.getState() != Wait.State.PASSED),
+                wait -> wait.setState(Wait.State.PASSED).setAwaitsNote(false));
+        order.change(Amendments::follow);
     }
 
     /** No goods are booked for an address that has been lost, or from a reservation whose units are unknown. */
@@ -76,16 +98,15 @@ public final class RecoveredWaits {
             return;
         }
         Optional<Verdict> booking = ledger.standing(Effect.BOOKING);
-        Step gate = booking.isPresent() ? Step.DONE : order.state().step;
-        // An adapter that was restored may have lost the note of a wait that the order has left.
-        Waits.change(
-                order,
-                wait -> wait.getTerms().getBeforeValue() < gate.getNumber() && wait.getState() != Wait.State.PASSED,
-                wait -> wait.setState(Wait.State.PASSED).setAwaitsNote(false));
-        order.change(Amendments::follow);
+        // If a restored adapter has lost the booking that the order waits with, its dispatch repeats that.
+        ByteString lostBooking =
+                ledger.made(Effect.BOOKING).isEmpty() ? order.state().waits.getBooking() : ByteString.EMPTY;
+        Step gate = booking.isPresent() || !lostBooking.isEmpty() ? Step.DONE : order.state().step;
+        passUnnoted(order, wait -> wait.getTerms().getBeforeValue() < gate.getNumber());
         boolean held = gate == Step.DONE || Waits.holdsBack(order.state(), gate);
         WaitList.Builder list = Waits.lastingPartOf(order.state().waits)
                 .setReleasedBelow(gate.getNumber() + (held ? 0 : 1))
+                .setBooking(lostBooking)
                 .setPaymentToken(
                         held && gate == Step.PAYMENT ? order.state().waits.getPaymentToken() : "");
         booking.map(booked -> new ShipmentBooked(booked.getReceipt(), 0, ledger.bookingAwaitedDispatch()))
@@ -101,6 +122,7 @@ public final class RecoveredWaits {
                 && !stored.isRenewing()
                 && recovered.isHeldBack()
                 && recovered.gate() == stored.gate()
+                && (ledger.holdsMade() == 0 || !ledger.isHoldReleased())
                 && !ledger.hasNoteFrom(Decision.RENEWAL, stored.replays.count());
     }
 

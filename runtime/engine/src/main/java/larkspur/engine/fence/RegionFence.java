@@ -246,7 +246,7 @@ public final class RegionFence {
         if (loss && !lost) {
             LOG.error(
                     "{} has lost the fence of {}, so it may have lost calls too, and is treated as down. Check its address. If"
-                            + " its adapter has lost data, rebuild that from the provider's records and run 'larkspur recover'",
+                            + " its adapter has lost data, run 'larkspur recover'",
                     region.name(),
                     caller);
         }
