@@ -1,0 +1,30 @@
+# Asking the provider before denying anything
+
+**The problem.** Testers restored an adapter's database and found four bugs (B4, B5, B13, B70). Each time the adapter answered from rows that the provider would have contradicted. The manual's cure was to rebuild the rows by hand, which nobody could do.
+
+**The rule.** An adapter's rows are believed when they say that something was done. Before it answers from what they lack, the adapter asks its provider. In the Stripe adapter that is `Reconciler`. Recovery does its part by looking up every unfinished order once an adapter has lost a fence, since no list can name what is lost.
+
+The options below were weighed by reading the code. Only the chosen ones were built, so there are no numbers to compare.
+
+## A booking that only the adapter had
+
+| Option | Why not |
+|---|---|
+| Recovery parks the order, and its replay books again | An adapter that was written for 0.6.0 asks its warehouse before a booking, and not before a look-up. It would find the first booking only then, and block the second as a duplicate, which closes the shard |
+| Recovery unbooks and books again | A later recovery takes any unbook for the order's end |
+| Shipping books again after a dispatch's `nothing` | A booking after the confirmation is a new phase of the step, which 0.6.0 can't read. The guard would also block it if somebody had cancelled the booking by hand |
+| **The dispatch repeats the lines and the address** | Chosen. An adapter that doesn't need them ignores them, no order is parked, and no format waits for a cluster version |
+
+Only orders that a recovery has decided get the longer dispatch, so the usual one stays as small as it was.
+
+## Where a lost void is listed
+
+The nodes take an undo to be of the latest hold before it. A void that is found late would get the highest version, and so would seem to undo a later hold that stands. It gets its hold's own version instead, and a key that sorts right after that hold's.
+
+## Whose capture it is
+
+The nodes take a capture as proof that the order was confirmed. A capture by hand proves nothing of the kind, so putting back every captured intent would confirm orders that were never booked. The adapter therefore marks each of its own captures at Stripe, and puts back only those.
+
+## What was not built
+
+An order of which only the restored adapter had heard could be listed if each intent carried its caller and position. The list of calls would then depend on Stripe, and so would the highest position by which fences are judged. Unless the warehouse's adapter has lost it too, such an order was never booked or charged, and its hold expires.
