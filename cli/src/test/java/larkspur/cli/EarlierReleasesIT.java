@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
+import larkspur.platform.Releases;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,7 +164,13 @@ class EarlierReleasesIT {
         }
 
         int version = cluster.api().get("/v1/cluster").path("cluster_version").asInt();
-        assertThat(version).isEqualTo(Files.exists(dir.resolve("release")) ? 5 : 6);
+        boolean keptAtVersion6 = Files.exists(dir.resolve("release"))
+                && Files.readString(dir.resolve("release")).startsWith("larkspur 0.6.0");
+        assertThat(version)
+                .isEqualTo(
+                        Files.notExists(dir.resolve("release"))
+                                ? Releases.CURRENT.getNewestVersion()
+                                : keptAtVersion6 ? 6 : 5);
 
         cluster.awaitPaymentUp();
         assertThat(cluster.run("dead-letters", "replay", "--yes", "--json")
@@ -183,11 +190,11 @@ class EarlierReleasesIT {
                                         ? List.of("authorize", "capture")
                                         : List.of("authorize", "capture", "refund"));
                 shop.awaitField(kept, "awaits_dispatch", "");
-                boolean bookedAtVersion6 =
-                        version == 6 && !kept.path("status").asString().equals("confirmed");
+                boolean awaitedDispatch = keptAtVersion6
+                        || (version >= 6 && !kept.path("status").asString().equals("confirmed"));
                 assertThat(cluster.warehouse().executed(kept))
                         .isEqualTo(
-                                bookedAtVersion6 ? List.of("reserve", "book", "dispatch") : List.of("reserve", "book"));
+                                awaitedDispatch ? List.of("reserve", "book", "dispatch") : List.of("reserve", "book"));
             }
         }
     }

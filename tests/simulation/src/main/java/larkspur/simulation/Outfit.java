@@ -63,6 +63,6 @@ record Outfit(long seed) implements Plant {
 
     @Override
     public Release firstRelease() {
-        return Extra.UPGRADE.isIn(seed) ? Upgrade.EARLIER : Releases.CURRENT;
+        return Extra.UPGRADE.isIn(seed) ? Upgrade.firstReleaseOf(seed) : Releases.CURRENT;
     }
 }

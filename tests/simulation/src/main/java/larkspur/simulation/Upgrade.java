@@ -11,11 +11,12 @@ import larkspur.platform.Releases;
 import larkspur.platform.v1.Release;
 
 /**
- * The operator who restarts the nodes of a cluster at version 5 on the new release, one at a time, and then raises its version. The earlier
- * release is today's code, which says that it knows only version 5.
+ * The operator who restarts the nodes of a cluster at version 5 or 6 on the new release, one at a time, and then raises its version. The
+ * earlier release is today's code, which says that it knows no later version.
  */
 final class Upgrade {
     static final Release EARLIER = Releases.of("0.5.0", 5, 5);
+    static final Release LAST = Releases.of("0.6.0", 5, 6);
 
     private static final String NEWEST = Integer.toString(Releases.CURRENT.getNewestVersion());
 
@@ -27,10 +28,15 @@ final class Upgrade {
         this.dice = dice;
     }
 
+    static Release firstReleaseOf(long seed) {
+        return seed % 2 == 0 ? EARLIER : LAST;
+    }
+
     /** Takes the next steps, until the upgrade is over or is to pause. */
     void goOn(BooleanSupplier atWork) {
         Fleet fleet = world.fleet;
-        if (!atWork.getAsBoolean() || ClusterVersion.in(fleet.newestMap().settings()) != EARLIER.getNewestVersion()) {
+        int version = ClusterVersion.in(fleet.newestMap().settings());
+        if (!atWork.getAsBoolean() || version == 0 || version == Releases.CURRENT.getNewestVersion()) {
             return;
         }
         List<Integer> left = fleet.onTheEarlierRelease();
