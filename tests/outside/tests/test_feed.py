@@ -52,6 +52,17 @@ class FeedTest(unittest.TestCase):
             record.events = [event._replace(appended=appended) for event in events]
             self.assertEqual(wrong, examine(Evidence(record)).broken["D14"])
 
+    def test_no_event_has_metadata_long_after_its_erasure(self) -> None:
+        for appended, wrong in (61, 0), (200, 1):
+            record = honest_record()
+            record.calls[-1].views[-1] = record.calls[-1].views[-1]._replace(erased=True)
+            record.calls.append(call("erase", 60, status=202))
+            record.setup = record.setup._replace(feed=True)
+            first, *rest = topic(good=COURSES["good"] + ["order.erased"])
+            value = first.value.replace('"data": {', '"data": {"private_metadata": {"phone": "1"}, ')
+            record.events = [first._replace(value=value, appended=appended), *rest]
+            self.assertEqual(wrong, examine(Evidence(record)).broken["D14"])
+
     def test_the_id_of_a_stuck_order_is_judged(self) -> None:
         events = topic(slow=[*COURSES["slow"][:3], "order.stuck", *COURSES["slow"][3:]])
         self.assertEqual(0, broken(events))

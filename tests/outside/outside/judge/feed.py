@@ -4,13 +4,15 @@ import json
 import math
 from typing import Any
 
-from ..record import Event, View, details, total
+from ..record import Call, Event, View, details, total
 from .evidence import Evidence, Order, group
 from .verdicts import Verdicts
 
 STEPS = ["order.placed", "payment.authorized", "stock.reserved"]
 PAUSES = ("order.stuck", "order.replayed")
 AFTER_SALES = ("refund.", "shipment.added", "order.erased")
+# In seconds. A try that began before an erasure may arrive for as long as Kafka's producer keeps at it.
+LONGEST_TRY = 120
 REACHED = {"payment_declined": 1, "out_of_stock": 2, "undeliverable": 3}
 REFUND_COURSES = {
     "pending": ["refund.accepted"],
@@ -33,7 +35,14 @@ def the_feed_tells_each_order(evidence: Evidence, verdicts: Verdicts) -> None:
             events = by_key.get(order.id, [])
             erasing = min((call.start for call in erasures[order.audited.customer]), default=math.inf)
             flaws = _flaws_of_delivery(order.id, events) or _flaws_of_content(order, order.audited, events, erasing)
+            flaws = flaws or _flaws_of_erasure(order, events, erasures[order.audited.customer])
             verdicts.expect("D14", not flaws, "an order's events are wrong", flaws, order.audited, *events)
+
+
+def _flaws_of_erasure(order: Order, events: list[Event], erasures: list[Call]) -> list[str]:
+    seen = min((sighting.end for sighting in order.sightings), default=math.inf)
+    erased = min((call.end for call in erasures if call.status == 202 and call.start > seen), default=math.inf)
+    return failed(metadata=all('metadata"' not in each.value for each in events if each.appended > erased + LONGEST_TRY))
 
 
 def _first_copies(events: list[Event]) -> list[dict[str, Any]]:

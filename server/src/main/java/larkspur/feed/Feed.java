@@ -217,12 +217,21 @@ public final class Feed {
 
         final Set<EventName> sent = new HashSet<>();
 
-        Delivery(FeedPage page, Destination to, boolean wasAside, boolean inOneRound) {
+        /** @param failed the try before, whose events are not sent again if they were acknowledged */
+        Delivery(FeedPage page, Destination to, boolean wasAside, boolean inOneRound, @Nullable Delivery failed) {
             this.page = page;
             this.to = to;
             this.wasAside = wasAside;
-            this.rounds = inOneRound ? new ArrayDeque<>(List.of(page.getEventsList())) : rounds(page.getEventsList());
             this.held = new HashSet<>(page.getHeldList());
+            // A restore may give an event's name to another.
+            if (failed != null && failed.to.equals(to) && failed.page.getStarts() == page.getStarts()) {
+                sent.addAll(failed.sent);
+                held.addAll(failed.held);
+            }
+            List<FeedEvent> events = page.getEventsList().stream()
+                    .filter(event -> !sent.contains(FeedOutbox.nameOf(event)))
+                    .toList();
+            this.rounds = inOneRound ? new ArrayDeque<>(List.of(events)) : rounds(events);
         }
 
         List<FeedEvent> nextRound() {
@@ -281,11 +290,12 @@ public final class Feed {
         void wake() {
             if (!busy) {
                 busy = true;
-                read();
+                read(null);
             }
         }
 
-        private void read() {
+        /** Each try reads its page anew, since an erasure may have changed the events meanwhile. */
+        private void read(@Nullable Delivery failed) {
             if (sink == null || !destination.isKnown()) {
                 rest();
                 return;
@@ -297,7 +307,7 @@ public final class Feed {
                             .setName(to.cluster() + "/" + to.topic())
                             .setCount(sink.partitions()));
             boolean inOneRound = sink.keepsOrder();
-            boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
+            boolean aside = failed != null ? failed.wasAside : anyAside && loop.nanoTime() - asideDueNanos >= 0;
             if (aside) {
                 request.setAsideFrom(asideFrom);
             }
@@ -307,7 +317,7 @@ public final class Feed {
                     answer -> unlessReplaced(() -> answer.ifPresentOrElse(
                             page -> {
                                 anyAside = page.getAnyAside();
-                                proceed(new Delivery(page, to, aside, inOneRound));
+                                proceed(new Delivery(page, to, aside, inOneRound, failed));
                             },
                             this::rest)));
         }
@@ -333,7 +343,7 @@ public final class Feed {
             }
             if (page.getMore() || delivery.wasAside) {
                 Duration share = Duration.ofSeconds((long) page.getEventsCount() * shardsLed);
-                after(share.dividedBy(CATCH_UP_EVENTS_PER_SECOND), this::read);
+                after(share.dividedBy(CATCH_UP_EVENTS_PER_SECOND), () -> read(null));
             } else {
                 rest();
             }
@@ -365,7 +375,7 @@ public final class Feed {
 
             if (!outcome.unsent().isEmpty()) {
                 complain(outcome.cause());
-                after(outcome.pause(), () -> send(delivery, outcome.unsent()));
+                after(outcome.pause(), () -> read(delivery));
                 return;
             }
             if (!outcome.refused().isEmpty()) {

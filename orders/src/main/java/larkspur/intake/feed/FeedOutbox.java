@@ -80,7 +80,10 @@ public final class FeedOutbox {
             bounds.setPartitions(Partitioning.update(tx, bounds.getPartitions(), request.getPartitions()));
         }
         for (int place = 0; place < page.getEventsCount(); place++) {
-            page.setEvents(place, Partitioning.withCount(tx, bounds.getPartitions(), page.getEvents(place)));
+            // The sweep may not have come this far yet.
+            FeedEvent event =
+                    bounds.hasSweep() ? UnsentMetadata.cleaned(tx, page.getEvents(place)) : page.getEvents(place);
+            page.setEvents(place, Partitioning.withCount(tx, bounds.getPartitions(), event));
         }
         if (!bounds.build().equals(before)) {
             Tables.FEED_BOUNDS.set(tx, bounds.build());

@@ -92,6 +92,10 @@ public final class UnsentMetadata {
     private FeedEvent withoutErased(FeedEvent event) {
         events++;
         bytes += event.getSerializedSize();
+        return cleaned(tx, event);
+    }
+
+    static FeedEvent cleaned(Transaction tx, FeedEvent event) {
         return !event.getBasket().isEmpty() && ErasureQueue.covers(tx, new OrderRef(event.getOrder()))
                 ? event.toBuilder()
                         .setBasket(Baskets.withoutPersonalData(event.getBasket()))

@@ -806,6 +806,28 @@ class ErasureTest {
         assertThat(kept).isFalse();
     }
 
+    /** The page that fails first is the one that the feed has in its memory. */
+    @Test
+    void aTryOfTheFeedAfterTheErasureLacksTheMetadata() {
+        Topic topic = new Topic(1);
+        Shop.run(PLAN, topic, shop -> {
+            topic.standIn(shop.world);
+            shop.idle(5);
+            topic.failingShare = 1;
+            SeenOrder order = place(shop, ERASED, 1).getFirst().getOrders(0);
+            shop.idle(5);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+
+            topic.failingShare = 0;
+
+            assertThat(topic.differences(FeedTest.drain(shop))).isEmpty();
+            assertThat(topic.eventsOf(order).getFirst().getBasket().toStringUtf8())
+                    .isNotEmpty()
+                    .doesNotContain(secretOf(ERASED));
+        });
+    }
+
     @Test
     void itAlsoLeavesRefusedEventsAndLaterPagesAndTheFeedLosesNothingElse() {
         Topic topic = new Topic(1);

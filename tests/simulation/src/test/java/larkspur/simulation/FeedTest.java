@@ -598,7 +598,7 @@ class FeedTest {
     }
 
     /** Returns every order, as it has ended. */
-    private static List<SeenOrder> drain(Shop shop) {
+    static List<SeenOrder> drain(Shop shop) {
         // This makes the orders of shoppers who gave up at once.
         repeatPlacings(shop);
         shop.awaitRest();
