@@ -38,6 +38,12 @@ public final class DatedKeys {
         return millis != NO_DATE && millis <= droppedDate;
     }
 
+    /** Whether the key's date could not show that it has been dropped. */
+    static boolean isUndated(Transaction tx, String key) {
+        long millis = dateIn(key);
+        return millis == NO_DATE || millis - tx.wallMillis() > FURTHEST_AHEAD.toMillis();
+    }
+
     /** Adds the key's date to its new row, which has its stamp. */
     static KeyRow.Builder withDate(KeyRow.Builder row, String key) {
         long millis = dateIn(key);

@@ -14,6 +14,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
 import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
@@ -21,6 +22,9 @@ import larkspur.spi.Transaction;
  * Decides whether a {@linkplain DatedKeys dated key} that may have been dropped is new. A key is dropped only after its order has been
  * archived, with the key's digest. So the node that took the request reads the customer's archived orders a page at a time, and sends the
  * request again after each.
+ *
+ * <p>The repeat of a dropped key without a date is left to the adapters' last guard. But each adapter knows only its own orders, so once a
+ * shard's regions have changed, such a key is searched for too.
  */
 public final class KeySearches {
     private static final int PAGE = 100;
@@ -30,14 +34,21 @@ public final class KeySearches {
     /** The next step of the search for a key that the shard doesn't know, or nothing if the key is new. */
     public static Optional<Reply.Builder> next(Transaction tx, Request request) {
         PlaceOrder order = request.getPlace();
-        if (!DatedKeys.mayBeDropped(tx, order.getIdempotencyKey()) || !ArchiveLookups.reach(tx, Long.MIN_VALUE)) {
+        boolean unguarded = tx.hasChangedRegions()
+                && DatedKeys.isUndated(tx, order.getIdempotencyKey())
+                && KeyEpochs.droppedStamp(tx) != 0;
+        if (!(unguarded || DatedKeys.mayBeDropped(tx, order.getIdempotencyKey()))
+                || !ArchiveLookups.reach(tx, Long.MIN_VALUE)) {
             return Optional.empty();
         }
         long epoch = Tables.KEY_EPOCH.get(tx).getNumber();
         KeySearch search = request.getKeySearch();
         if (!request.hasKeySearch() || search.getKeyEpoch() != epoch || search.getTimeline() != tx.timeline()) {
             // This reply has no look-up, since a node of 0.5.0 would take any order that it found for the key's.
-            return Optional.of(goOn(KeySearch.newBuilder().setKeyEpoch(epoch).setTimeline(tx.timeline())));
+            return Optional.of(goOn(KeySearch.newBuilder()
+                    .setKeyEpoch(epoch)
+                    .setTimeline(tx.timeline())
+                    .setUndated(unguarded)));
         }
         if (search.getFoundNothing()) {
             return Optional.empty();
@@ -56,7 +67,7 @@ public final class KeySearches {
      */
     public static Reply afterPage(PlaceOrder order, Reply reply, List<Copy> page, boolean whole) {
         ByteString digest = ClientKeys.digestOf(order.getCustomer(), order.getIdempotencyKey());
-        if (page.stream().anyMatch(copy -> mayHaveKey(copy, digest))) {
+        if (page.stream().anyMatch(copy -> refuses(copy, digest, reply.getKeySearch()))) {
             return Refusals.of(Refusal.KEY_EXPIRED).build();
         }
         KeySearch.Builder search = reply.getKeySearch().toBuilder();
@@ -68,8 +79,10 @@ public final class KeySearches {
     }
 
     /** Releases 0.3.0 to 0.5.0 archived only the first three bytes of a digest, and earlier ones none. */
-    private static boolean mayHaveKey(Copy copy, ByteString digest) {
-        return digest.startsWith(Bytes.decode(OrderRow.parser(), copy.getRow()).getKeyDigest());
+    private static boolean refuses(Copy copy, ByteString digest, KeySearch search) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        return digest.startsWith(row.getKeyDigest())
+                && (!search.getUndated() || (!row.getKeyDigest().isEmpty() && row.getStatus() == Status.CONFIRMED));
     }
 
     private static Reply.Builder goOn(KeySearch.Builder search) {

@@ -71,6 +71,9 @@ public interface Transaction extends Rows {
     /** From 0, and higher after each recovery of the shard. What was written in an earlier timeline may have been lost since. */
     int timeline();
 
+    /** Whether some of the shard's earlier calls may have gone to another adapter than their customers have now. */
+    boolean hasChangedRegions();
+
     /**
      * The cluster's version as this node knows it, or 0. Write a newer format only from its version on, and read every format always:
      * the next leader may not have heard of a raise yet.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +37,47 @@ class RegionChangeTest {
         ONE_SHARD,
         TWO_SHARDS,
         SERVICES_APART
+    }
+
+    /** The shard goes on calling its first region, so after its first start with the new list nothing else shows the change. */
+    @ParameterizedTest
+    @EnumSource(names = {"ONE_SHARD", "SERVICES_APART"})
+    void aNewLeaderBeforeTheRecoveryStillKnowsThatASecondRegionWasAdded(Layout layout) {
+        run(layout, 1, shop -> {
+            List<Exchange> placed = finished(shop);
+            shop.world.fleet.closures().giveCause();
+            shop.world.recoveries.stayAway();
+            shop.cutPower(() -> shop.world.providers.list(0, 1, 2));
+
+            change(shop, shop.world.recoveries::attend);
+
+            assertChargedOnceAndRefundable(shop, placed);
+        });
+    }
+
+    /** The last guard of the new regions has never heard of the first orders. */
+    @Test
+    void aForgottenKeyThatIsNoUuidIsNotChargedAgainInAnotherRegion() {
+        Shop shop = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 1), Plant.NONE, opened -> opened);
+        shop.world.fleet.setKeyWindow(Duration.ofSeconds(10));
+        ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(5)));
+        Exchange charged = shop.ask(keyed(shop, "basket-1", "tok_1"));
+        Exchange declined = shop.ask(keyed(shop, "basket-2", "tok_decline"));
+        shop.idle(180);
+        retire(shop, 0, 1);
+
+        assertThat(shop.decide(ArchiveTest.again(charged)).getProblem()).isEqualTo("key_expired");
+        assertThat(shop.decide(ArchiveTest.again(declined)).getHttpStatus()).isEqualTo(202);
+        assertThat(shop.decide(keyed(shop, "basket-3", "tok_1")).getHttpStatus())
+                .isEqualTo(202);
+        shop.awaitRest();
+        assertThat(shop.executed()).filteredOn("capture"::equals).hasSize(2);
+    }
+
+    private static Exchange.Builder keyed(Shop shop, String key, String token) {
+        Exchange.Builder order = shop.world.shoppers.newOrder("regular");
+        order.getPlaceBuilder().setKey(key).setPaymentToken(token);
+        return order;
     }
 
     @ParameterizedTest

@@ -679,12 +679,15 @@ public final class GroupFence {
     private void claimRegions() {
         List<String> before = claimed();
         addClaims();
-        if (row.getListedRegionsCount() == 0 && !list.toStore().isEmpty()) {
-            save(row.toBuilder().addAllListedRegions(list.toStore()));
-        }
         closeIfChanged(
                 "it has called the regions %s, and this node would call %s",
                 list.ofOwnProviders(before), list.ofOwnProviders(regionNames()));
+        // The claims that were just added hide the change from the next leader, so the row keeps the list from before
+        // it.
+        List<String> listed = regionsChanged ? before : list.toStore();
+        if (row.getListedRegionsCount() == 0 && !listed.isEmpty()) {
+            save(row.toBuilder().addAllListedRegions(listed));
+        }
         closeIfChanged(
                 "its providers had the regions %s, and this node lists %s", row.getListedRegionsList(), list.entries());
     }

@@ -279,6 +279,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public boolean hasChangedRegions() {
+        return store.fence().movedThrough() != 0;
+    }
+
+    @Override
     public List<Envelope> parked(ByteString subject) {
         return ParkedMessages.of(this, subject);
     }
