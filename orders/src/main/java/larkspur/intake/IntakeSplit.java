@@ -21,6 +21,7 @@ import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Tally;
 import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
@@ -44,7 +45,7 @@ final class IntakeSplit {
     /** One that can't be read may be. */
     static boolean isOpen(Rows rows, ByteString order) {
         return StoredOrder.tallyOfRow(rows, order)
-                .map(tally -> tally != Backlogs.Tally.FINISHED)
+                .map(tally -> tally != Tally.FINISHED)
                 .orElse(true);
     }
 
@@ -74,7 +75,7 @@ final class IntakeSplit {
         // for.
         Set<ByteString> open = new LinkedHashSet<>(openInChild);
         open.addAll(DeadLetters.divide(tx, half));
-        Map<OrderRef, Backlogs.Tally> childs = new LinkedHashMap<>();
+        Map<OrderRef, Tally> childs = new LinkedHashMap<>();
         List<ByteString> unread = new ArrayList<>();
         open.stream()
                 .filter(half::goesToChild)

@@ -128,7 +128,7 @@ public final class ArchiveRequests {
                 return false;
             }
             OrderRef order = new OrderRef(key);
-            if (!StoredOrder.isAsOldAs(tx, order, row, ageMillis) || !mayLeave(tx, key, row)) {
+            if (!ClientKeys.isAsOldAs(tx, order, row, ageMillis) || !mayLeave(tx, key, row)) {
                 return true;
             }
             if (isHalfErased(tx, order, row)) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Step;
+import larkspur.intake.orders.Tally;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.OrderCounts;
@@ -37,20 +38,6 @@ public final class Backlogs {
 
     /** A round of timeouts can make up for so many, which is over 4,000 a second on a node. */
     private static final int MOST_NEWLY_WAITING = 50;
-
-    public enum Tally {
-        PENDING,
-        REPLAYING,
-        /** In a wait, with nothing under way. */
-        WAITING,
-        /** Pending after a wait. */
-        RESUMED,
-        STUCK_AT_PAYMENT,
-        STUCK_AT_STOCK,
-        STUCK_AT_SHIPPING,
-        FINISHING,
-        FINISHED
-    }
 
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
@@ -188,7 +175,7 @@ public final class Backlogs {
     public static void countAccepted(Transaction tx, long stamp) {
         Totals totals = totals(tx);
         Totals.Builder next = totals.toBuilder()
-                .setLastStamp(stamp)
+                .setLastStamp(Math.max(totals.getLastStamp(), stamp))
                 .setAccepted(totals.getAccepted() + 1)
                 .setUncountedAccepted(totals.getUncountedAccepted() + 1);
         Tables.TOTALS.set(tx, add(next, Tally.PENDING, 1).build());

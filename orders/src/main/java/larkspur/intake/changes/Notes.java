@@ -4,6 +4,7 @@ import larkspur.events.Decision;
 import larkspur.events.OrderEvent.NoteWanted;
 import larkspur.events.OrderEvent.Noted;
 import larkspur.events.v1.Note;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.orders.PendingChanges;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.waits.Passes;
@@ -20,7 +21,7 @@ public final class Notes {
     /** A note may be all that a provider has of an order, so it names what a recovery needs to bring that back. */
     public static Note.Builder about(StoredOrder order) {
         return Note.newBuilder()
-                .setKeyDigest(order.acceptance())
+                .setKeyDigest(Partitioning.acceptanceOf(order))
                 .setTotal(order.state().total)
                 .setCurrency(order.currency())
                 .setFree(order.state().free);

@@ -38,7 +38,7 @@ public final class PersonalData {
 
     static void remove(StoredOrder order) {
         if (!order.state().erased) {
-            order.changeVisibly(state -> {
+            order.change(state -> {
                 state.erased = true;
                 state.refunds = removedFrom(state.refunds);
                 state.waits = Waits.withoutNotes(state.waits);

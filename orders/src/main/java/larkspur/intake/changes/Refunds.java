@@ -111,9 +111,9 @@ public final class Refunds {
             }
         }
         if (left(order.state()) < 0 || wishesExceedLines(order)) {
-            order.changeVisibly(state -> state.refunds = RefundLists.noted(state.refunds));
+            order.change(state -> state.refunds = RefundLists.noted(state.refunds));
         }
-        order.changeUnseen(state -> state.refunds = state.refunds.stream()
+        order.change(state -> state.refunds = state.refunds.stream()
                 .map(refund -> refund.toBuilder().clearParkedKey().build())
                 .toList());
         order.state().refunds.stream()
@@ -211,20 +211,12 @@ public final class Refunds {
         Optional<Refund> known = RefundLists.find(before, later.getId());
         Refund refund = known.map(old -> RefundKeys.updated(old, later)).orElse(later);
         known.ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
-        order.change(state -> {
-            state.refunds = state.erased ? PersonalData.removedFrom(after) : after;
-            // Nothing else raises a settled order's version.
-            state.version += statuses(after).equals(statuses(before)) ? 0 : 1;
-        });
+        order.change(state -> state.refunds = state.erased ? PersonalData.removedFrom(after) : after);
         return refund;
     }
 
     private static void ask(StoredOrder order, Refund refund) {
         order.publish(new RefundWanted(PersonalData.removedFrom(List.of(refund)).getFirst(), order.currency()));
-    }
-
-    private static List<Refund.Status> statuses(List<Refund> refunds) {
-        return refunds.stream().map(Refund::getStatus).toList();
     }
 
     private static long left(OrderState state) {

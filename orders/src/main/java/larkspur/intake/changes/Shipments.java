@@ -51,7 +51,7 @@ public final class Shipments {
             ask(order, notes.get(index + 1));
             return;
         }
-        order.changeVisibly(state -> {
+        order.change(state -> {
             state.shipments = plus(state.shipments, wishes.getFirst());
             state.wishedShipments = List.copyOf(wishes.subList(1, wishes.size()));
         });
@@ -65,10 +65,10 @@ public final class Shipments {
         for (Shipment found : atWarehouse) {
             if (order.status() == Status.CONFIRMED
                     && find(order.state().shipments, found).isEmpty()) {
-                order.changeVisibly(state -> state.shipments = plus(state.shipments, found));
+                order.change(state -> state.shipments = plus(state.shipments, found));
             }
         }
-        order.changeUnseen(state -> state.wishedShipments = state.wishedShipments.stream()
+        order.change(state -> state.wishedShipments = state.wishedShipments.stream()
                 .filter(wish -> state.status == Status.CONFIRMED
                         && find(state.shipments, wish).isEmpty()
                         && LineCounts.refusal(
@@ -100,7 +100,7 @@ public final class Shipments {
         if (refusal.isPresent()) {
             return refusal.get();
         }
-        order.changeVisibly(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
+        order.change(state -> state.wishedShipments = plus(state.wishedShipments, shipment));
         if (order.state().wishedShipments.size() == 1) {
             askForFirstNote(order, shipment);
         }

@@ -43,7 +43,7 @@ public final class Wishes {
     }
 
     public static void make(StoredOrder order, Wish wish) {
-        order.changeVisibly(state -> {
+        order.change(state -> {
             state.trouble = state.trouble.withWish(wish);
             state.replays = state.replays.withMayRenew(false);
         });
@@ -103,7 +103,7 @@ public final class Wishes {
     }
 
     private static void dismiss(StoredOrder order, List<Step> steps) {
-        order.changeUnseen(state -> state.trouble = state.trouble.withoutWish());
+        order.change(state -> state.trouble = state.trouble.withoutWish());
         DeadLetters.removeIf(order, letter -> steps.contains(letter.getStep()));
         OrderSaga.advance(order, new Fact.Dismissed(steps));
         for (Step step : steps) {

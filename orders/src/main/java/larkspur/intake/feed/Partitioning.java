@@ -2,9 +2,12 @@ package larkspur.intake.feed;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import larkspur.events.Acceptance;
 import larkspur.events.OrderRef;
 import larkspur.events.Spread;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -153,5 +156,18 @@ public final class Partitioning {
             }
         }
         return topic.getCount();
+    }
+
+    /** The order's {@link Acceptance}. */
+    public static ByteString acceptanceOf(StoredOrder order) {
+        OrderState state = order.state();
+        ByteString timed = state.stampAheadMillis == 0
+                ? state.keyDigest
+                : Acceptance.withTime(state.keyDigest, order.acceptedAt());
+        return state.feedEvents == 0
+                ? timed
+                : spreadOf(order.tx(), order.subject().key(), order.stamp())
+                        .map(spread -> Acceptance.withSpread(timed, spread))
+                        .orElse(timed);
     }
 }

@@ -12,14 +12,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderKeys;
-import larkspur.intake.orders.OrderLayout;
-import larkspur.intake.orders.OrderState;
+import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.spi.Bytes;
-import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -170,11 +168,7 @@ public final class ClientKeys {
     /** Takes a key back from its epoch, since its order is on the nodes. */
     static void reinstate(Transaction tx, OrderRef order, ByteString stored, ByteString name) {
         if (keepAgain(tx, name)) {
-            // The version stays, since neither a reader nor the archive sees the digest.
-            Subject subject = tx.subject(order.key());
-            OrderState state = OrderLayout.latest(tx, subject, stored);
-            state.keyDigest = OrderKeys.keyDigestIn(name);
-            tx.set(OrderLayout.ORDERS, subject, state);
+            StoredOrder.scanned(tx, order.key(), stored).change(state -> state.keyDigest = OrderKeys.keyDigestIn(name));
         }
     }
 
@@ -195,5 +189,11 @@ public final class ClientKeys {
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }
+    }
+
+    /** If its time of acceptance has yet to come, one of the two clocks was wrong, and the store's elapsed time decides. */
+    public static boolean isAsOldAs(Transaction tx, OrderRef ref, OrderRow row, long ageMillis) {
+        long byTheClock = tx.wallMillis() - StoredOrder.acceptedAt(ref, row.getStampAheadMillis());
+        return (byTheClock < 0 ? ageMillis(tx, ref, row.getKeyDigest()).orElse(byTheClock) : byTheClock) >= ageMillis;
     }
 }

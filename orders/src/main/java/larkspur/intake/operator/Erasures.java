@@ -92,7 +92,7 @@ public final class Erasures {
     /** Moves the step past the orders that it returns. */
     private static List<StoredOrder> nextPage(Transaction tx, ErasureStep.Builder step, Stage afterLastPage) {
         PageRoom room = new PageRoom(ORDERS_IN_A_STEP);
-        List<StoredOrder> orders = StoredOrder.newest(tx, step.getCustomer(), step.getFrom(), room);
+        List<StoredOrder> orders = StoredOrder.newest(tx, step.getCustomer(), step.getFrom(), room::takes);
         step.setHasOrders(step.getHasOrders() || !orders.isEmpty());
         if (room.hasOverflowed()) {
             step.setFrom(Bytes.next(orders.getLast().ref().key()));

@@ -92,10 +92,7 @@ public final class Attempts {
     }
 
     /** Writes into the state what readers may already have derived from it. */
-    static void settle(Transaction tx, ByteString key, OrderState order) {
-        if (!isBehind(tx, order)) {
-            return;
-        }
+    private static void settle(Transaction tx, ByteString key, OrderState order) {
         OutageClock clock = clock(tx, countedStep(order));
         Backoff backoff = Backoff.of(key);
         long failing = failingMillis(order, clock);
@@ -122,14 +119,31 @@ public final class Attempts {
         countNow(tx, order, clock);
     }
 
-    /** The order has entered a step or a replay, and is at its first attempt. */
-    static void restart(OrderState order) {
-        order.retries = Retries.NONE;
-        carryOn(order);
+    /** Brings an open order's reason and attempts in line with what it has come to do. */
+    static void follow(Transaction tx, OrderState before, OrderState order) {
+        boolean anew = order.step != before.step || (order.isUnderWay() && !before.isUnderWay());
+        if (anew) {
+            order.retries = Retries.NONE;
+            order.countedAt = 0;
+        }
+        Activity activity = Activity.of(order);
+        if (activity instanceof Activity.Parked) {
+            order.retries = order.retries.nextAttemptAt() == 0 ? order.retries : order.retries.withoutNextAttempt();
+        } else if (anew || activity instanceof Activity.Waiting || !activity.equals(Activity.of(before))) {
+            carryOn(order);
+        }
+        if (order.countedAt == 0) {
+            begin(tx, order);
+        }
     }
 
-    /** The order now waits for another provider, as when a renewal begins or ends. Its attempt can't go back within a step. */
-    public static void carryOn(OrderState order) {
+    /** The order has just begun what it is doing, so no earlier outage is its own. */
+    static void begin(Transaction tx, OrderState order) {
+        countNow(tx, order, clock(tx, countedStep(order)));
+    }
+
+    /** What has held the order up so far no longer does. Its attempt can't go back within a step. */
+    private static void carryOn(OrderState order) {
         order.reason = Reason.NO_REASON;
         long failing = order.retries.failingMillis();
         order.retries =
@@ -137,27 +151,35 @@ public final class Attempts {
         order.countedAt = 0;
     }
 
-    /** Reads the clocks for an open order that has just {@linkplain #carryOn begun to wait for another provider}. */
-    static void countIfNew(Transaction tx, OrderState order) {
-        if (order.countedAt == 0) {
-            countNow(tx, order, clock(tx, countedStep(order)));
-        }
+    /** The order's call is made anew, and it shows this reason until that has an answer. */
+    public static void begin(StoredOrder order, Reason reason) {
+        order.derive();
+        order.change(state -> {
+            carryOn(state);
+            state.reason = reason;
+        });
     }
 
     /** The step's provider has answered, so the order no longer waits for that one. An outage there still counts for all. */
     public static void stopBlaming(StoredOrder order, Step step) {
         Transaction tx = order.tx();
+        order.derive();
         OrderState state = order.state();
         if (state.isMoving()
                 && countedStep(state) == step
                 && !clock(tx, step).getDown()
                 && settled(tx, order.subject().key(), state).reason == Steps.unavailable(step)) {
-            order.change(Attempts::carryOn);
+            begin(order, Reason.NO_REASON);
         }
     }
 
     /** The order's own call has failed. */
-    public static void delay(Transaction tx, OrderState order, StepDelayed delay) {
+    public static void delay(StoredOrder order, StepDelayed delay) {
+        order.derive();
+        order.change(state -> delay(order.tx(), state, delay));
+    }
+
+    private static void delay(Transaction tx, OrderState order, StepDelayed delay) {
         OutageClock clock = clock(tx, delay.step());
         boolean heardLately = clock.getHeardAt() != 0 && tx.elapsedMillis() - clock.getHeardAt() <= NEWS_SLACK_MILLIS;
         if (!heardLately) {

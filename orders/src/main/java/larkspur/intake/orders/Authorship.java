@@ -14,8 +14,6 @@ public final class Authorship {
     private Authorship() {}
 
     /**
-     * Call it in the transaction of a change that readers see, since it gives the order no new version of its own.
-     *
      * @param by empty below cluster version 6, and for what the nodes do by themselves
      */
     public static void record(StoredOrder order, Verb verb, String subject, String by) {
@@ -34,11 +32,11 @@ public final class Authorship {
         if (replays.size() > LATEST_REPLAYS_KEPT) {
             actions.remove(replays.getFirst());
         }
-        order.changeUnseen(state -> state.actions = List.copyOf(actions));
+        order.change(state -> state.actions = List.copyOf(actions));
     }
 
     /** Who has asked for what the event tells of, or empty. */
-    static String of(FeedEvent.Builder event, List<OrderAction> actions) {
+    public static String of(FeedEvent.Builder event, List<OrderAction> actions) {
         return switch (event.getKind()) {
             case ORDER_REPLAYED -> latest(actions, Verb.REPLAY, "");
             case ORDER_CANCELLED -> latest(actions, Verb.CANCEL, "");

@@ -117,14 +117,10 @@ public final class Lifecycle {
      * @param at the order's age, for its history
      */
     static void apply(OrderState order, Fact fact, long at) {
+        boolean wasSettled = order.isSettled();
         switch (fact) {
             case Authorized held -> authorize(order, held, at);
-            case ShopperAwaited(String reference) -> {
-                order.paymentReference = reference;
-                if (order.isUnderWay()) {
-                    Attempts.carryOn(order);
-                }
-            }
+            case ShopperAwaited(String reference) -> order.paymentReference = reference;
             case Reserved _ -> succeed(order, Step.STOCK, Outcome.RESERVED, at);
             case Confirmed booking -> {
                 History.stepEnded(order, Step.SHIPPING, Outcome.BOOKED, at);
@@ -200,8 +196,12 @@ public final class Lifecycle {
         if (order.free) {
             order.waivePayment();
         }
+        if (!wasSettled && order.isSettled()) {
+            History.complete(order);
+        }
         if (order.isFinal()) {
             order.step = Step.DONE;
+            order.close();
         }
     }
 
@@ -229,12 +229,7 @@ public final class Lifecycle {
 
     private static void reach(OrderState order, Step step) {
         if (step.getNumber() > order.step.getNumber()) {
-            Reason stuckFor = order.reason;
             order.step = step;
-            Attempts.restart(order);
-            if (order.status == Status.STUCK) {
-                order.reason = stuckFor;
-            }
         }
     }
 
@@ -253,14 +248,14 @@ public final class Lifecycle {
         order.awaitsDispatch = false;
         order.trouble = order.trouble.withDismissed(false);
         order.history = History.EMPTY;
-        Attempts.restart(order);
+        order.reason = Reason.NO_REASON;
     }
 
     private static void stick(OrderState order, Reason reason, long at) {
         History.add(order, order.step, Outcome.STUCK, at);
         order.status = Status.STUCK;
         order.reason = reason;
-        order.retries = order.retries.withoutNextAttempt();
+
         order.trouble = order.trouble.withParkedClean(false);
         order.replays = order.replays.withMayRenew(false);
         spendRenewal(order);
@@ -288,7 +283,7 @@ public final class Lifecycle {
             order.status = Status.REPLAYING;
             // A replay at payment makes its one hold there.
             order.replays = order.replays.next().withMayRenew(replay.mayRenew() && order.step != Step.PAYMENT);
-            Attempts.restart(order);
+
         } else if (order.status == Status.CONFIRMED && replay.atPayment()) {
             // Payment makes one hold in each replay, should the capture find the last one gone.
             order.replays = order.replays.next();
@@ -312,7 +307,7 @@ public final class Lifecycle {
         spendRenewal(order);
         order.replays = order.replays.renewing(renewal);
         order.trouble = order.trouble.withParkedClean(false);
-        Attempts.carryOn(order);
+
         resume(order, Step.PAYMENT);
     }
 
@@ -331,9 +326,6 @@ public final class Lifecycle {
         order.hold = Hold.HELD;
         order.holdExpiresAt = hold.holdExpiresAt();
         order.replays = order.replays.resumed().withoutRenewal();
-        if (order.isUnderWay()) {
-            Attempts.carryOn(order);
-        }
     }
 
     private static void dismiss(OrderState order, List<Step> steps, long at) {

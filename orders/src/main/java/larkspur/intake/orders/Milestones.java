@@ -3,14 +3,17 @@ package larkspur.intake.orders;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.Amendment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Wait;
 
 /**
@@ -18,46 +21,26 @@ import larkspur.intake.v1.Wait;
  * news can overtake another's. A step's success is told as soon as a later step's news implies it, and the release of a hold only
  * once the order has ended. So the events are always in the order of their causes.
  */
-final class Milestones {
+public final class Milestones {
     private Milestones() {}
 
-    static FeedEvent.Builder placed(ByteString basket, long total) {
+    public static FeedEvent.Builder placed(ByteString basket, long total) {
         return event(Kind.ORDER_PLACED)
                 .setBasket(PackedBasket.withoutAddress(basket))
                 .setTotal(total);
     }
 
-    static FeedEvent.Builder stuck(OrderState order) {
-        return newStatus(order, order.step);
-    }
-
-    static List<FeedEvent.Builder> between(OrderState before, OrderState after) {
+    /** The events of all that the transaction has done to the order. */
+    public static List<FeedEvent.Builder> of(StoredOrder order) {
+        FeedMarks marks = order.feedMarks();
+        OrderState before = Objects.requireNonNullElse(marks.reopened(), order.before());
+        OrderState after = order.state();
         List<FeedEvent.Builder> events = new ArrayList<>(2);
         if (!before.isFinal()) {
-            Step reached = reached(before, after);
-            if (after.waits.getPayment().hasWait()) {
-                addPaymentsWait(
-                        before.waits.getPayment().getWait(),
-                        after.waits.getPayment().getWait(),
-                        events);
-            }
-            if (passes(before, reached, Step.PAYMENT) && !skipsPayment(after)) {
-                events.add(event(Kind.PAYMENT_AUTHORIZED).setPaymentReference(after.paymentReference));
-            }
-            if (passes(before, reached, Step.STOCK)) {
-                events.add(event(Kind.STOCK_RESERVED));
-            }
-            int amendments = after.waits.getAmendment().getReceiptsCount();
-            if (amendments != before.waits.getAmendment().getReceiptsCount()) {
-                events.add(event(Kind.ORDER_AMENDED)
-                        .setOccasion(Integer.toString(amendments))
-                        .setTotal(after.total));
-            }
-            for (int place = 0; place < after.waits.getWaitsCount(); place++) {
-                addNews(before, after.waits.getWaits(place), events);
-            }
-            if (after.status != before.status) {
-                events.add(newStatus(after, reached));
+            Step step = stepOfStatus(after, marks.endedAt());
+            addProgress(before, after, step.getNumber() > marks.endedAt().getNumber() ? step : marks.endedAt(), events);
+            if (after.status != before.status || (marks.repeatsStuck() && after.status == Status.STUCK)) {
+                events.add(newStatus(after, step));
             }
         }
         if (after.charge != before.charge && after.charge == Charge.CHARGED) {
@@ -79,6 +62,48 @@ final class Milestones {
             events.add(event(Kind.ORDER_ERASED));
         }
         return events;
+    }
+
+    /** Each step's waits come before its success. */
+    private static void addProgress(OrderState before, OrderState after, Step reached, List<FeedEvent.Builder> events) {
+        addWaits(before, after, Step.PAYMENT, events);
+        if (passes(before, reached, Step.PAYMENT) && !skipsPayment(after)) {
+            events.add(event(Kind.PAYMENT_AUTHORIZED).setPaymentReference(after.paymentReference));
+        }
+        if (after.waits.getPayment().hasWait()) {
+            addPaymentsWait(
+                    before.waits.getPayment().getWait(),
+                    after.waits.getPayment().getWait(),
+                    events);
+        }
+        addWaits(before, after, Step.STOCK, events);
+        if (passes(before, reached, Step.STOCK)) {
+            events.add(event(Kind.STOCK_RESERVED));
+        }
+        addWaits(before, after, Step.SHIPPING, events);
+        addWaits(before, after, Step.DONE, events);
+    }
+
+    /** An amendment comes before the pass that has made it, and first of all if a restore has lost the waits. */
+    private static void addWaits(OrderState before, OrderState after, Step gate, List<FeedEvent.Builder> events) {
+        Amendment amendment = after.waits.getAmendment();
+        if (amendment.getReceiptsCount() != before.waits.getAmendment().getReceiptsCount()
+                && gate
+                        == (after.hasWaits()
+                                ? after.waits
+                                        .getWaits(amendment.getPlace())
+                                        .getTerms()
+                                        .getBefore()
+                                : Step.PAYMENT)) {
+            events.add(event(Kind.ORDER_AMENDED)
+                    .setOccasion(Integer.toString(amendment.getReceiptsCount()))
+                    .setTotal(after.total));
+        }
+        for (int place = 0; place < after.waits.getWaitsCount(); place++) {
+            if (after.waits.getWaits(place).getTerms().getBefore() == gate) {
+                addNews(before, after.waits.getWaits(place), events);
+            }
+        }
     }
 
     private static void addNews(OrderState before, Refund refund, List<FeedEvent.Builder> events) {
@@ -126,9 +151,9 @@ final class Milestones {
     }
 
     /** A final row no longer says at which step its order ended. */
-    private static Step reached(OrderState before, OrderState after) {
+    private static Step stepOfStatus(OrderState after, Step endedAt) {
         return switch (after.status) {
-            case CANCELLED -> before.step;
+            case CANCELLED -> endedAt;
             case REJECTED ->
                 switch (after.reason) {
                     case UNDELIVERABLE -> Step.SHIPPING;

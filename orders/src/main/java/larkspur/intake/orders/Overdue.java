@@ -46,6 +46,10 @@ public final class Overdue {
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.apply(new Fact.HoldFound(Hold.UNKNOWN, state.holdExpiresAt));
         }
+        if (state.reason != Reason.NO_REASON && Activity.of(state) instanceof Activity.Waiting) {
+            // Release 0.6.0 could leave a waiting order its reason. Any change takes that away.
+            order.change(_ -> {});
+        }
         if (state.isMoving() && tx.isStalled()) {
             // There is no room to write each waiting order again.
             if (hasSilentRound(order) || hasPassedNextAttempt(order) || isUnexplained(order, state)) {

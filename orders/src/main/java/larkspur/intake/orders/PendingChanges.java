@@ -19,17 +19,12 @@ public final class PendingChanges {
                 || (!state.refunds.isEmpty() && !wishedRefunds(state).isEmpty());
     }
 
-    /**
-     * An order that shows any reads one version above its stored one, because release 0.4.0 stored such orders without showing
-     * the changes. This takes that one out of the change that makes the first, and adds it to the change that ends the last.
-     */
-    public static void keepVersionInStep(boolean hadAny, OrderState changed) {
-        if (hadAny != anyIn(changed)) {
-            changed.version += hadAny ? 1 : -1;
-        }
+    /** An order that shows any reads one version above its stored one, because release 0.4.0 stored such orders without showing the changes. */
+    public static int versionsIn(OrderState state) {
+        return anyIn(state) ? 1 : 0;
     }
 
-    public static Order addTo(Order order, OrderState state) {
+    static Order addTo(Order order, OrderState state) {
         Order.Builder view =
                 order.toBuilder().setVersion(order.getVersion() + 1).clearRefunds();
         if (state.trouble.wish() != null) {

@@ -68,7 +68,7 @@ public final class ListedOrders {
             }
             if (ClientKeys.holderOf(tx, ref, key).equals(OptionalLong.of(ref.stamp()))) {
                 // So that the key expires once the order has left the nodes.
-                order.changeUnseen(state -> state.keyDigest = key);
+                order.change(state -> state.keyDigest = key);
             }
         }
         if (!archived || listed.getUndecided()) {

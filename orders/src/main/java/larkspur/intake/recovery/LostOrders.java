@@ -17,6 +17,7 @@ import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Tally;
 import larkspur.intake.storefront.Claims;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
@@ -52,7 +53,7 @@ public final class LostOrders {
             if (gotBasket) {
                 boolean wasAmended = order.state().waits.hasAmendment();
                 // It may have been shown without its basket.
-                order.changeUnseen(state -> {
+                order.change(state -> {
                     state.version++;
                     state.waits = state.erased ? Waits.withoutNotes(archived.getWaits()) : archived.getWaits();
                     if (wasAmended || state.waits.hasAmendment()) {
@@ -82,7 +83,7 @@ public final class LostOrders {
                 before.status == Status.CONFIRMED ? withShipmentsOf(archived, before.shipments) : before.shipments;
         if (!refunds.equals(before.refunds) || !shipments.equals(before.shipments)) {
             enterTimeline(order);
-            order.changeVisibly(state -> {
+            order.change(state -> {
                 state.refunds = state.erased ? PersonalData.removedFrom(refunds) : refunds;
                 state.shipments = shipments;
             });
@@ -126,12 +127,11 @@ public final class LostOrders {
                             .setStampAheadMillis(archived.getStampAheadMillis())
                             .build());
             Subject subject = tx.subject(order.key());
-            OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
-            if (inSlot != null) {
-                OrderState whole = inSlot.clone();
-                Baskets.carryIfMissing(subject, whole, basket);
-                whole.stampAheadMillis = archived.getStampAheadMillis();
-                tx.set(OrderLayout.ORDERS, subject, whole);
+            if (tx.draftOf(subject) != null || tx.getIfInSlot(OrderLayout.ORDERS, subject) != null) {
+                StoredOrder.get(tx, subject).change(whole -> {
+                    Baskets.carryIfMissing(subject, whole, basket);
+                    whole.stampAheadMillis = archived.getStampAheadMillis();
+                });
             }
             if (UndecidedOrders.find(tx, order) != null) {
                 UndecidedOrders.take(tx, order, note -> note.setWasArchived(true));
@@ -152,11 +152,11 @@ public final class LostOrders {
                 archived.toBuilder()
                         .setKeyDigest(ClientKeys.recallLost(tx, order, archived.getKeyDigest()))
                         .build());
-        Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), order.stamp()));
+        Backlogs.countAccepted(tx, order.stamp());
         Backlogs.recount(
                 tx,
                 order.stamp(),
-                Backlogs.Tally.PENDING,
+                Tally.PENDING,
                 OrderLayout.stateIn(archived, subject).tally());
         if (OrderLayout.stateIn(archived, subject).status == Status.CONFIRMED) {
             Claims.take(tx, order, PackedBasket.of(archived.getBasket()).claims());

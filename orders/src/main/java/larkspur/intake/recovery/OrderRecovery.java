@@ -199,10 +199,10 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
-        StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key);
-        if (Tables.FEED_BOUNDS.get(tx).getOn()) {
-            order.announceAsLost();
-        }
+        // The first event may have been lost with the order. A consumer that has had it skips this one, which has the
+        // same id.
+        int firstEvent = Tables.FEED_BOUNDS.get(tx).getOn() ? Sequences.jump(0, tx.timeline()) + 1 : 0;
+        StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key, firstEvent);
         RecoveryRow.change(tx, row -> {
             RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
             findings.setLost(findings.getLost() + 1)
@@ -468,7 +468,7 @@ public final class OrderRecovery implements RecoveryRules {
         boolean hasBasket = PackedBasket.hasLines(order.subject().body());
         if (state.free && ledger.latestAuthorization().isPresent()) {
             // A lost order of an earlier release, which authorized even a total of zero.
-            order.changeUnseen(lost -> lost.free = false);
+            order.change(lost -> lost.free = false);
             order.apply(new Fact.HoldFound(Hold.UNKNOWN, 0));
         }
         if (note.getKeyContested()) {

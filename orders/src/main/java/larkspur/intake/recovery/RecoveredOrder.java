@@ -19,6 +19,7 @@ import larkspur.intake.changes.Refunds;
 import larkspur.intake.changes.ShipmentNotes;
 import larkspur.intake.changes.Shipments;
 import larkspur.intake.changes.Wishes;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.feed.Sequences;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Attempts;
@@ -88,7 +89,7 @@ final class RecoveredOrder {
     /** Raises the order's version and its feed's numbers above any that the lost history can have shown. */
     static void raiseNumbers(StoredOrder order) {
         int timeline = order.tx().timeline();
-        order.changeUnseen(state -> {
+        order.change(state -> {
             state.version = Versions.raised(state.version, timeline);
             state.feedEvents = state.feedEvents == 0 ? 0 : Sequences.jump(state.feedEvents, timeline);
         });
@@ -101,7 +102,7 @@ final class RecoveredOrder {
         raiseNumbers(order);
         order.tx().takeParked(order.subject().key());
         Acceptance.timeIn(ledger.calls()).ifPresent(order::learnAcceptedAt);
-        order.changeUnseen(state -> {
+        order.change(state -> {
             state.paymentReference =
                     ledger.latestAuthorization().map(Verdict::getReceipt).orElse(state.paymentReference);
             // Each hold after the first took a replay.
@@ -311,10 +312,7 @@ final class RecoveredOrder {
         } else if (upgrade && stored.isMoving()) {
             DeadLetters.removeAll(order);
             // An order that has been failing at this step says why until its next call is answered.
-            order.change(state -> {
-                Attempts.carryOn(state);
-                state.reason = due == stored.step ? stored.reason : Reason.NO_REASON;
-            });
+            Attempts.begin(order, due == stored.step ? stored.reason : Reason.NO_REASON);
             plans.call(Effect.of(due));
         } else {
             park(due);
@@ -335,7 +333,7 @@ final class RecoveredOrder {
             boolean wasLeftStuck = stored.status == Status.STUCK && !note.getWentOn();
             Reason reason = wasLeftStuck ? stored.reason : Restored.reason(order.tx());
             DeadLetters.file(order, Step.DONE, reason, Restored.ERROR, false);
-            order.changeUnseen(state -> state.reason = reason);
+            order.change(state -> state.reason = reason);
             order.apply(new Fact.Stuck(reason));
         }
     }
@@ -361,7 +359,7 @@ final class RecoveredOrder {
         boolean clean =
                 ledger.openCall().isEmpty() && ledger.live(Effect.of(due)).isEmpty();
         DeadLetters.file(order, due, reason, Restored.ERROR, true);
-        order.changeUnseen(state -> state.reason = reason);
+        order.change(state -> state.reason = reason);
         if (due == Step.PAYMENT && clean && ledger.holdsMade() > 0) {
             order.apply(new Fact.HoldReleased());
         }
@@ -405,7 +403,7 @@ final class RecoveredOrder {
         order.publish(new OrderRecovered(plans.outcome(order.tx())
                 .setTotal(state.total)
                 .setCurrency(order.currency())
-                .setKeyDigest(order.acceptance())
+                .setKeyDigest(Partitioning.acceptanceOf(order))
                 .setPaymentToken(StockChecks.takeToken(order.tx(), order.ref()).orElse(paymentToken()))
                 .setNewPaymentToken(note.getNewPaymentToken())
                 .setHoldExpiresAt(holdExpiresAt())

@@ -67,7 +67,7 @@ final class Bookings {
     /** Keeps the news for a replay, which renews the hold. */
     private static void park(StoredOrder order, Message news, long expiresAt) {
         order.tx().park(news);
-        order.changeUnseen(state -> state.holdExpiresAt = expiresAt);
+        order.change(state -> state.holdExpiresAt = expiresAt);
         DeadLetters.file(order, Step.DONE, Reason.HOLD_EXPIRED, Holds.EXPIRED, false);
         OrderSaga.advance(order, REACHED);
         OrderSaga.advance(order, new Fact.Stuck(Reason.HOLD_EXPIRED));

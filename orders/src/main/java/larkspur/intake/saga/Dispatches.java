@@ -37,7 +37,7 @@ public final class Dispatches {
             // An order has one letter for each step, and only this one makes a replay ask again.
             DeadLetters.removeIf(order, letter -> letter.getStep() == Step.SHIPPING);
             DeadLetters.file(order, Step.SHIPPING, Reason.PROVIDER_REFUSED, NO_BOOKING, false);
-            order.changeVisibly(_ -> {});
+            order.change(state -> state.version++);
         }
     }
 

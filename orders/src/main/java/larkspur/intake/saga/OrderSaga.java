@@ -251,7 +251,7 @@ public final class OrderSaga {
         if (order.state().hasWaits()
                 && order.state().holdExpiresAt == 0
                 && !order.state().isFinal()) {
-            order.changeUnseen(state -> state.holdExpiresAt = holdExpiresAt);
+            order.change(state -> state.holdExpiresAt = holdExpiresAt);
         }
         if (order.state().hasWaits()) {
             Shortages.reserved(order, shortLines);
@@ -270,7 +270,7 @@ public final class OrderSaga {
                 return;
             }
             if (work.tx().parked(order.subject().key()).stream().anyMatch(event -> event.getType() == renewed)) {
-                order.changeUnseen(next -> next.paymentReference = "");
+                order.change(next -> next.paymentReference = "");
             }
         }
         // The event of a refusal may have crossed the replay that sent the call again.
@@ -285,7 +285,7 @@ public final class OrderSaga {
                 : delay.step().getNumber() >= order.state().step.getNumber();
         if (order.state().isMoving() && awaited) {
             advance(order, new Fact.Reached(delay.step()));
-            order.change(state -> Attempts.delay(order.tx(), state, delay));
+            Attempts.delay(order, delay);
         }
     }
 

@@ -125,7 +125,7 @@ public final class Replays {
 
     /** The charge never reads failed meanwhile, or the shop might collect the money by other means too. */
     static void payUnasked(StoredOrder order) {
-        order.changeUnseen(state -> state.holdReplaced = true);
+        order.change(state -> state.holdReplaced = true);
         OrderSaga.advance(order, new Fact.HoldFound(Hold.UNKNOWN, 0));
         OrderSaga.advance(order, new Fact.Replayed(false, true));
         announce(order, Step.PAYMENT, Scope.FOLLOW_UPS, false);

@@ -11,6 +11,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.ShortLines;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -134,7 +135,11 @@ public final class StockChecks {
         OrderState state = order.state();
         if (state.isUndecided()) {
             order.publish(new OrderPlaced(
-                    state.total, order.currency(), token, order.acceptance(), Amendments.forSteps(order)));
+                    state.total,
+                    order.currency(),
+                    token,
+                    Partitioning.acceptanceOf(order),
+                    Amendments.forSteps(order)));
         }
     }
 }

@@ -17,6 +17,7 @@ import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.LimitAudit;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.keys.DatedKeys;
 import larkspur.intake.keys.KeySearches;
@@ -121,7 +122,7 @@ public final class Storefront {
         boolean fed = turnFeed(tx);
         DatedKeys.dropListOfHours(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
-        Backlogs.countAccepted(tx, stamp);
+
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp(), request.getIdempotencyKey());
         if (!claims.isEmpty()) {
@@ -142,7 +143,7 @@ public final class Storefront {
                         order.state().total,
                         order.currency(),
                         order.state().free ? "" : request.getPaymentToken(),
-                        order.acceptance()));
+                        Partitioning.acceptanceOf(order)));
         return Reply.newBuilder().setOrder(view);
     }
 
@@ -227,7 +228,7 @@ public final class Storefront {
         }
         int wanted = request.getLimit() + 1;
         PageRoom room = new PageRoom(request.getLimit());
-        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room);
+        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room::takes);
         List<Order> orders = new ArrayList<>(newest.size());
         for (StoredOrder order : newest) {
             orders.add(order.show(request.getCustomer(), order.ref().id()));

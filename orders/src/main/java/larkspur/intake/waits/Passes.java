@@ -107,7 +107,6 @@ public final class Passes {
                 passing -> passing.setAwaitsNote(true)
                         .setEnd(pass.toBuilder().setAt(order.tx().wallMillis())));
         askForNote(order, place);
-        Timeouts.set(order);
     }
 
     /**
@@ -135,8 +134,8 @@ public final class Passes {
     public static void noted(StoredOrder order, int place) {
         Wait wait = order.state().waits.getWaits(place);
         if (wait.getAwaitsNote()) {
-            // One change, so that no version shows the pass without its amendment.
-            order.changeVisibly(state -> {
+
+            order.change(state -> {
                 state.waits = state.waits.toBuilder()
                         .setWaits(place, wait.toBuilder().setAwaitsNote(false).setState(Wait.State.PASSED))
                         .build();

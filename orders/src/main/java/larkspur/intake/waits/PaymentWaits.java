@@ -70,7 +70,6 @@ public final class PaymentWaits {
         if (was.getWoken()) {
             wake(order);
         }
-        Timeouts.set(order);
     }
 
     public static void declined(StoredOrder order, PaymentDeclined decline) {
@@ -83,7 +82,7 @@ public final class PaymentWaits {
                             .setPaymentReference(decline.reference())
                             .setDeclineCode(decline.code()));
             change(order, payment -> payment.clearAsking().clearWoken());
-            Timeouts.set(order);
+
             return;
         }
         if (checkout != null) {
@@ -116,7 +115,6 @@ public final class PaymentWaits {
         change(order, payment -> payment.addCardsBuilder().setKey(key).setTokenHash(CardKeys.hashOf(token)));
         order.apply(new Fact.ShopperAwaited(""));
         order.publish(new CardReplaced(token));
-        Timeouts.set(order);
     }
 
     public static Optional<PaymentWait.Card> cardOf(OrderState order, long key) {
@@ -186,7 +184,6 @@ public final class PaymentWaits {
                         .setQuestions(payment.getQuestions() + 1));
         PaymentWait asked = order.state().waits.getPayment();
         order.publish(new ResumeWanted(asked.getQuestions(), asked.getAskedAtEnd()));
-        Timeouts.set(order);
     }
 
     private static void timeOut(StoredOrder order) {
@@ -235,7 +232,7 @@ public final class PaymentWaits {
     }
 
     private static void show(StoredOrder order, PaymentWait.Builder payment) {
-        order.changeVisibly(state ->
+        order.change(state ->
                 state.waits = state.waits.toBuilder().setPayment(payment).build());
     }
 

@@ -27,7 +27,7 @@ final class RecoveredAmendments {
                 .orElse(Amendment.getDefaultInstance());
         if (noted.getReceiptsCount() > stored.getAmendment().getReceiptsCount()) {
             Amendment whole = withKnownAddress(noted, List.of(stored.getPendingAmendment(), stored.getAmendment()));
-            order.changeVisibly(state -> Amendments.putIntoEffect(state, whole));
+            order.change(state -> Amendments.putIntoEffect(state, whole));
         }
         Amendment pending = stored.getPendingAmendment();
         if (stored.hasPendingAmendment()
@@ -65,7 +65,7 @@ final class RecoveredAmendments {
         if (ledger.note(Decision.PASSED, place).isEmpty()) {
             list.getWaitsBuilder(place).clearAwaitsNote().clearEnd();
         }
-        order.changeVisibly(state -> state.waits = list.build());
+        order.change(state -> state.waits = list.build());
     }
 
     private static Amendment withKnownAddress(Amendment noted, List<Amendment> copies) {

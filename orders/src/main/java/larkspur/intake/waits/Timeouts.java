@@ -35,6 +35,9 @@ public final class Timeouts {
     /** A provider whose holds last only seconds must not have the card authorized all the time. */
     private static final long LEAST_MILLIS_TO_A_RENEWAL = 60_000;
 
+    /** The list of open waits is read from the timer, so an order whose open waits have nothing due gets a row for this long at a time. */
+    private static final long LISTED_FOR_MILLIS = 30_000;
+
     private static final long PAUSE_FOR_A_RECOVERY_MILLIS = 1000;
 
     private Timeouts() {}
@@ -66,6 +69,9 @@ public final class Timeouts {
             return;
         }
         StoredOrder.find(tx, ref).ifPresent(order -> {
+            // Its row is gone, unless this one had been put off.
+            Waits.changeList(
+                    order, list -> list.getTimerMillis() <= tx.elapsedMillis() ? list.clearTimerMillis() : list);
             PaymentWaits.onTime(order);
             endDueWaits(order);
             long renewalDue = order.state().waits.getRenewalDueMillis();
@@ -73,7 +79,6 @@ public final class Timeouts {
                 Waits.changeList(order, WaitList.Builder::clearRenewalDueMillis);
                 beginRenewal(order);
             }
-            set(order);
         });
     }
 
@@ -123,28 +128,33 @@ public final class Timeouts {
         }
     }
 
-    /** Moves the order's row in the timer to the next moment at which something is due. */
-    static void set(StoredOrder order) {
+    /** Moves the order's row in the timer to the next moment at which something is due, and notes that in its list. */
+    public static WaitList.Builder follow(StoredOrder order, WaitList.Builder list) {
         OrderState state = order.state();
-        WaitList list = state.waits;
         long renewal = !outlastsItsHold(order) || list.getRenewalAwaitsNote()
                 ? 0
                 : list.getRenewalDueMillis() != 0 ? list.getRenewalDueMillis() : renewalDueMillis(order);
-        LongStream timeouts = list.getWaitsList().stream()
+        LongStream timeouts = state.waits.getWaitsList().stream()
                 .filter(wait -> state.isUndecided() && isRunning(wait))
                 .mapToLong(Wait::getDueMillis);
         long next = LongStream.concat(timeouts, LongStream.of(renewal, PaymentWaits.dueMillis(state)))
                 .filter(due -> due != 0)
                 .min()
                 .orElse(0);
+        long present = list.getTimerMillis();
+        UInt32Value names = OpenWaits.namesIn(state);
+        if (next == 0 && names.getValue() != 0) {
+            long now = order.tx().elapsedMillis();
+            next = present > now ? present : now + LISTED_FOR_MILLIS;
+        }
         ByteString key = order.subject().key();
-        if (next != list.getTimerMillis() && list.getTimerMillis() != 0) {
-            TIMER.cancel(order.tx(), list.getTimerMillis(), key);
+        if (next != present && present != 0) {
+            TIMER.cancel(order.tx(), present, key);
         }
-        if (next != list.getTimerMillis() && next != 0) {
-            TIMER.set(order.tx(), next, key, OpenWaits.namesIn(state));
+        if (next != 0 && (next != present || !names.equals(OpenWaits.namesIn(order.before())))) {
+            TIMER.set(order.tx(), next, key, names);
         }
-        Waits.changeList(order, changed -> changed.setRenewalDueMillis(renewal).setTimerMillis(next));
+        return list.setRenewalDueMillis(renewal).setTimerMillis(next);
     }
 
     private static boolean isRunning(Wait wait) {

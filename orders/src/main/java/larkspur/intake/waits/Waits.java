@@ -10,10 +10,11 @@ import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.ReservationWanted;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
-import larkspur.intake.orders.Attempts;
+import larkspur.intake.feed.Partitioning;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Pass;
 import larkspur.intake.v1.Status;
@@ -69,7 +70,6 @@ public final class Waits {
                 release(order, gate);
             }
         }
-        Timeouts.set(order);
     }
 
     /** Sets the booking's event aside if the order must wait before its confirmation, and returns whether it must. */
@@ -83,9 +83,6 @@ public final class Waits {
                     .setBooking(booked.setAside().toByteString())
                     .build();
             state.holdExpiresAt = state.holdExpiresAt == 0 ? holdExpiresAt : state.holdExpiresAt;
-            if (state.isUnderWay()) {
-                Attempts.carryOn(state);
-            }
         });
         proceed(order);
         return true;
@@ -113,7 +110,7 @@ public final class Waits {
 
     /** Whether a wait before the step has yet to be passed. */
     public static boolean holdsBack(OrderState order, Step gate) {
-        return order.waits.getWaitsList().stream().anyMatch(wait -> holdsBack(wait, gate));
+        return WaitLists.holdingBack(order, gate).findAny().isPresent();
     }
 
     /** What stays in the list when the order moves to another step. */
@@ -127,14 +124,10 @@ public final class Waits {
                 .clearRenewalAwaitsNote();
     }
 
-    private static boolean holdsBack(Wait wait, Step gate) {
-        return wait.getTerms().getBefore() == gate && wait.getState() != Wait.State.PASSED;
-    }
-
     private static void open(StoredOrder order, Step gate) {
         change(
                 order,
-                wait -> holdsBack(wait, gate) && wait.getState() == Wait.State.AHEAD,
+                wait -> WaitLists.holdsBack(wait, gate) && wait.getState() == Wait.State.AHEAD,
                 wait -> wait.setState(Wait.State.OPEN)
                         .setUntil(order.tx().wallMillis() + wait.getTerms().getTimeoutMillis())
                         .setDueMillis(
@@ -143,24 +136,25 @@ public final class Waits {
 
     private static void release(StoredOrder order, Step gate) {
         WaitList held = order.state().waits;
-        order.change(state -> {
-            state.waits = lastingPartOf(held)
-                    .setReleasedBelow(gate.getNumber() + 1)
-                    .setMayRenew(gate != Step.PAYMENT)
-                    .build();
-            Attempts.carryOn(state);
-        });
+        order.change(state -> state.waits = lastingPartOf(held)
+                .setReleasedBelow(gate.getNumber() + 1)
+                .setMayRenew(gate != Step.PAYMENT)
+                .build());
         OrderState state = order.state();
         ByteString amended = Amendments.forSteps(order);
         switch (gate) {
             case PAYMENT -> {
                 order.apply(new Fact.Resumed(Step.PAYMENT));
                 order.publish(new OrderPlaced(
-                        state.total, order.currency(), held.getPaymentToken(), order.acceptance(), amended));
+                        state.total,
+                        order.currency(),
+                        held.getPaymentToken(),
+                        Partitioning.acceptanceOf(order),
+                        amended));
             }
             case STOCK ->
                 order.publish(new ReservationWanted(
-                        state.holdExpiresAt, state.total, order.currency(), order.acceptance(), amended));
+                        state.holdExpiresAt, state.total, order.currency(), Partitioning.acceptanceOf(order), amended));
             case SHIPPING -> order.publish(new BookingWanted(state.holdExpiresAt, amended));
             case DONE, UNRECOGNIZED -> order.tx().redeliver(Bytes.decode(Envelope.parser(), held.getBooking()));
         }
@@ -190,15 +184,14 @@ public final class Waits {
             list.getWaitsBuilderList().stream()
                     .filter(wait -> test.test(wait.build()))
                     .forEach(change);
-            order.changeVisibly(state -> state.waits = list.build());
+            order.change(state -> state.waits = list.build());
         }
     }
 
-    /** For a change that no reader sees. */
     static void changeList(StoredOrder order, UnaryOperator<WaitList.Builder> change) {
         WaitList changed = change.apply(order.state().waits.toBuilder()).build();
         if (!changed.equals(order.state().waits)) {
-            order.changeUnseen(state -> state.waits = changed);
+            order.change(state -> state.waits = changed);
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import larkspur.events.OrderRef;
-import larkspur.intake.backlog.Backlogs.Tally;
+import larkspur.intake.orders.Tally;
 import larkspur.intake.v1.Totals;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Half;

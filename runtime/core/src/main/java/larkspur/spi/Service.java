@@ -35,6 +35,9 @@ public interface Service {
      */
     void onEvent(Transaction tx, Message event);
 
+    /** The last part of a transaction that has kept this draft. It sets the subject's state, and whatever follows from the change. */
+    default void finish(Transaction tx, Draft draft) {}
+
     /** Present if recovery replaces the service's unfinished work. Any other service gets each event as if nothing had happened. */
     default Optional<Recoverable> recovery() {
         return Optional.empty();

@@ -54,6 +54,12 @@ public interface Transaction extends Rows {
     /** Replaces the state that was read, or removes it. The object must not be changed afterwards. */
     <S> void set(Layout<S> layout, Subject subject, @Nullable S state);
 
+    /** Has the draft finished at the end of this transaction. A subject has one at most. */
+    void keep(Draft draft);
+
+    @Nullable
+    Draft draftOf(Subject subject);
+
     void publish(Message event);
 
     /** Records the intent to call the service's provider. */

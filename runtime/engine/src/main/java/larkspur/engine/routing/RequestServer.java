@@ -216,6 +216,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         private void answer(OpenTransaction tx) {
             R reply = service.answer(tx, request);
+            // What follows may send the reply, so nothing must be left that can fail.
+            tx.finishDrafts();
             if (service.lacksRoom(reply) && store.roomWait().goesOnAfter(waitedForRoom)) {
                 tx.drop();
                 awaitRoom();

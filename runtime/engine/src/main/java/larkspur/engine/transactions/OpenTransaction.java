@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Call;
+import larkspur.spi.Draft;
 import larkspur.spi.Layout;
 import larkspur.spi.Message;
 import larkspur.spi.Rows;
@@ -83,6 +84,7 @@ public final class OpenTransaction implements Transaction {
     private @Nullable Output firstOutput;
     private @Nullable Output lastOutput;
     private List<Watchers.Interest> awaited = List.of();
+    private List<Draft> drafts = List.of();
     private long wallMillis = -1;
 
     OpenTransaction(ServiceStore store) {
@@ -96,8 +98,17 @@ public final class OpenTransaction implements Transaction {
         writes = 0;
         hashed = null;
         states = null;
+        drafts = List.of();
         firstOutput = null;
         lastOutput = null;
+    }
+
+    /** Has the service finish the drafts that the rule has kept so far. */
+    public void finishDrafts() {
+        for (int index = 0; index < drafts.size(); index++) {
+            store.service().finish(this, drafts.get(index));
+        }
+        drafts = List.of();
     }
 
     /** Drops the transaction if it would write a subject again while the disks have no room for that. Returns whether it did. */
@@ -225,6 +236,21 @@ public final class OpenTransaction implements Transaction {
     @Override
     public <S> void set(Layout<S> layout, Subject subject, @Nullable S state) {
         states = new StateWrite((Slot) subject, state, states);
+    }
+
+    @Override
+    public void keep(Draft draft) {
+        drafts = with(drafts, draft);
+    }
+
+    @Override
+    public @Nullable Draft draftOf(Subject subject) {
+        for (int index = 0; index < drafts.size(); index++) {
+            if (((Slot) drafts.get(index).subject()).isFor((Slot) subject)) {
+                return drafts.get(index);
+            }
+        }
+        return null;
     }
 
     @Override

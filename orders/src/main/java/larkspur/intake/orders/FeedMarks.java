@@ -1,0 +1,27 @@
+package larkspur.intake.orders;
+
+import larkspur.events.v1.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the feed must know of a transaction, and can't tell from an order's states before and after it.
+ *
+ * @param reopened the state that a recovery has taken a final order back to, from which its events begin again
+ * @param endedAt the step at which the order became final
+ * @param repeatsStuck the news that it is stuck is sent again
+ */
+record FeedMarks(@Nullable OrderState reopened, Step endedAt, boolean repeatsStuck) {
+    static final FeedMarks NONE = new FeedMarks(null, Step.PAYMENT, false);
+
+    FeedMarks after(Fact fact, Step stepBefore, OrderState state) {
+        return switch (fact) {
+            case Fact.Reopened _ -> new FeedMarks(state, endedAt, repeatsStuck);
+            case Fact.Ending _ -> new FeedMarks(reopened, stepBefore, repeatsStuck);
+            default -> this;
+        };
+    }
+
+    FeedMarks repeatingStuck() {
+        return new FeedMarks(reopened, endedAt, true);
+    }
+}
