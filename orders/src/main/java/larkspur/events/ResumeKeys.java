@@ -51,9 +51,12 @@ public final class ResumeKeys {
                 .build();
     }
 
+    /** One that has come after the payment's void is answered "declined", whatever the shopper did, and so is left out. */
     private static List<Verdict> resumesOf(String order, Verdict challenge, List<Verdict> calls) {
         CallKey key = CallKey.parse(challenge.getKey(), order, Operation.AUTHORIZE);
         return calls.stream()
+                .dropWhile(call -> !call.getKey().equals(challenge.getKey()))
+                .takeWhile(call -> !Result.VOIDED.isIn(call))
                 .filter(call -> isAbout(CallKey.parse(call.getKey(), order, Operation.RESUME), key))
                 .toList();
     }

@@ -2,6 +2,7 @@ package larkspur.intake;
 
 import larkspur.events.PackedBasket;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.backlog.ResumedAges;
 import larkspur.intake.backlog.Setbacks;
 import larkspur.intake.backlog.WaitingCounts;
 import larkspur.intake.changes.UnpaidRefunds;
@@ -18,7 +19,9 @@ import larkspur.intake.orders.Versions;
 import larkspur.intake.storefront.Claims;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.WaitList;
 import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.AwaitedAnswers;
 import larkspur.intake.waits.Timeouts;
 import larkspur.spi.Transaction;
 
@@ -41,7 +44,11 @@ final class Finish {
         OrderState after = order.state();
         recount(order, before, after);
         if (after.hasWaitList()) {
-            after.waits = Timeouts.follow(order, after.waits.toBuilder()).build();
+            WaitList.Builder list = after.waits.toBuilder();
+            Timeouts.follow(order, list);
+            AwaitedAnswers.follow(order, list);
+            ResumedAges.follow(order, list);
+            after.waits = list.build();
         }
         if (after.isCalledOff() != before.isCalledOff()) {
             Claims.follow(order);

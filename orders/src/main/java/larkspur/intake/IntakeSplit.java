@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.Loans;
+import larkspur.intake.backlog.ResumedAges;
 import larkspur.intake.backlog.UnreadAtSplit;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.keys.KeyEpochs;
@@ -99,6 +100,7 @@ final class IntakeSplit {
                         Tables.COPY_NOTES,
                         Tables.DEPARTURES)
                 .forEach(table -> half.dropByBucket(tx, table, ByteString.EMPTY));
+        ResumedAges.divide(tx, half);
         KeyEpochs.divide(tx, half);
         RefusedKeys.divide(tx, half);
         FeedOutbox.divide(tx, half);

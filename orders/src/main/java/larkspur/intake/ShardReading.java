@@ -2,6 +2,7 @@ package larkspur.intake;
 
 import com.google.protobuf.ByteString;
 import larkspur.intake.backlog.PendingAges;
+import larkspur.intake.backlog.ResumedAges;
 import larkspur.intake.changes.UnpaidRefunds;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.letters.DeadLetters;
@@ -19,7 +20,7 @@ final class ShardReading {
         Reply.Builder reply = Reply.newBuilder()
                 .setBacklog(backlog.setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                 .setLetterCauses(DeadLetters.causes(tx, DeadLetterFilter.getDefaultInstance()))
-                .setOldestPendingMillis(PendingAges.oldestMillis(tx))
+                .setOldestPendingMillis(Math.max(PendingAges.oldestMillis(tx), ResumedAges.oldestMillis(tx)))
                 .setLacksArchive(!hasArchive && Tables.CATALOG.get(tx).getEdition() > 0)
                 .setRecentlyFailedRefunds(UnpaidRefunds.recentFailures(tx))
                 .setFeedBacklog(FeedOutbox.backlog(tx));

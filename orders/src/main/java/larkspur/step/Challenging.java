@@ -89,6 +89,17 @@ record Challenging(StepWork work, OpenStep step) {
         }
     }
 
+    /** The question is still asked, but its answer no longer counts. */
+    void giveUp() {
+        Call waiting = waiting();
+        if (waiting != null) {
+            work.park(
+                    waiting,
+                    Reason.PAYMENT_UNAVAILABLE,
+                    "the provider has not said how the shopper's challenge stands");
+        }
+    }
+
     void replaceCard(String token) {
         Call next = step.state == null || step.isStopped()
                 ? null

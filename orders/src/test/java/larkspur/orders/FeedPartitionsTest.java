@@ -90,6 +90,7 @@ class FeedPartitionsTest {
                                         .formatHex(
                                                 Acceptance.digestIn(acceptance).toByteArray()),
                                 Acceptance.memoIn(acceptance)));
+        bench.intake.finishDrafts();
 
         assertThat(spreadIn("usual", 24)).isEqualTo(12);
     }

@@ -147,6 +147,12 @@ public final class Backlogs {
         return waiting(tx) >= Math.max(Math.min(1, waitingLimit), tx.range().partOf(waitingLimit));
     }
 
+    /** Whether any order is in a wait, or may be about to leave one. */
+    public static boolean mayHaveTimers(Transaction tx) {
+        Totals totals = totals(tx);
+        return totals.getWaiting() + totals.getResumed() + totals.getReplaying() > 0;
+    }
+
     public static long waiting(Transaction tx) {
         return totals(tx).getWaiting();
     }

@@ -35,7 +35,7 @@ public final class Notes {
     public static void taken(StoredOrder order, Noted noted) {
         switch (noted.decision()) {
             case PASSED -> Passes.noted(order, noted.number());
-            case RENEWAL -> Timeouts.renewalNoted(order);
+            case RENEWAL -> Timeouts.renewalNoted(order, noted.number());
             case ERASED -> ErasureNotes.noted(order.tx(), order.ref());
             case CANCELLED, DISMISSED, REFUND, SHIPMENT -> {
                 if (order.state().wishes(noted.decision())) {

@@ -4,6 +4,7 @@ import static larkspur.intake.orders.OutageReading.changesOf;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -11,6 +12,7 @@ import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
+import larkspur.platform.Feature;
 import larkspur.spi.Backoff;
 import larkspur.spi.Cell;
 import larkspur.spi.Transaction;
@@ -32,7 +34,7 @@ public final class Attempts {
     private static final long QUIET_MILLIS = 2500;
 
     /** A change of the clock takes the place of the version that a delayed order gains when it blames a provider again, and must pass it. */
-    private static final int STALL_CHANGE = 2;
+    private static final int VERSIONS_IN_A_CHANGE = 2;
 
     private Attempts() {}
 
@@ -41,10 +43,36 @@ public final class Attempts {
         OutageClock known = clock(tx, tick.step());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
             boolean stalled = known.getStalled() && (!now.getDown() || tx.isStalled());
+            long added = (now.getChanges() - known.getChanges()) * (VERSIONS_IN_A_CHANGE - 1)
+                    + (stalled == known.getStalled() ? 0 : VERSIONS_IN_A_CHANGE);
             OutageClock.Builder next = heard(tx, now, known).toBuilder()
                     .setStalled(stalled)
-                    .setStallChanges(known.getStallChanges() + (stalled == known.getStalled() ? 0 : STALL_CHANGE));
+                    .setStallChanges(known.getStallChanges() + added);
+            noteLateness(tx, known, next);
             clockOf(tick.step()).set(tx, next.build());
+        }
+    }
+
+    /**
+     * Ticks that were held up, as by a cut link, come all at once when the step is first heard again. An old date alone proves nothing,
+     * since the step's node may have another time of day.
+     */
+    private static void noteLateness(Transaction tx, OutageClock known, OutageClock.Builder next) {
+        next.setLateFrom(known.getLateFrom()).setLateTo(known.getLateTo()).setLateUntil(known.getLateUntil());
+        long ran = next.getDownMillis() - known.getDownMillis();
+        long toldAt = next.getOrigin() + next.getDownMillis();
+        boolean held = ran > 0
+                && toldAt < tx.wallMillis() - TICK_SLACK_MILLIS
+                && tx.elapsedMillis() - next.getHeardSince() <= QUIET_MILLIS;
+        if (!held || !Feature.LATE_OUTAGES.isOnAt(tx.clusterVersion())) {
+            return;
+        }
+        if (known.getLateTo() != 0 && known.getLateTo() == known.getDownMillis()) {
+            next.setLateTo(next.getDownMillis()).setLateUntil(Math.max(known.getLateUntil(), toldAt));
+        } else if (ran > 2 * (tx.elapsedMillis() - known.getHeardAt()) || ran > TICK_SLACK_MILLIS) {
+            next.setLateFrom(known.getDownMillis())
+                    .setLateTo(next.getDownMillis())
+                    .setLateUntil(toldAt);
         }
     }
 
@@ -53,7 +81,7 @@ public final class Attempts {
         OutageClock clock = clock(tx, countedStep(order));
         if (!clock.getStalled() || !isBehind(tx, order)) {
             OutageClock.Builder next =
-                    clock.toBuilder().setStalled(true).setStallChanges(clock.getStallChanges() + STALL_CHANGE);
+                    clock.toBuilder().setStalled(true).setStallChanges(clock.getStallChanges() + VERSIONS_IN_A_CHANGE);
             clockOf(countedStep(order)).set(tx, next.build());
         }
     }
@@ -74,6 +102,25 @@ public final class Attempts {
         OutageClock clock = clock(tx, countedStep(order));
         boolean owesNews = clock.getDown() || order.retries.failingSince() != 0;
         return owesNews && clock.getHeardAt() != 0 ? tx.elapsedMillis() - clock.getHeardAt() : 0;
+    }
+
+    /** The provider that keeps these steps from answering, or no reason if none of them tells of failing calls. */
+    static Reason blameAmong(Transaction tx, List<Step> steps) {
+        Reason blame = Reason.NO_REASON;
+        for (Step step : steps) {
+            OutageClock clock = clock(tx, step);
+            if (clock.getHeardAt() != 0 && tx.elapsedMillis() - clock.getHeardAt() <= QUIET_MILLIS) {
+                if (clock.getDown()) {
+                    return blameOf(step, clock.getElsewhere());
+                }
+                blame = blame == Reason.NO_REASON ? Steps.unavailable(step) : blame;
+            }
+        }
+        return blame;
+    }
+
+    private static Reason blameOf(Step step, boolean elsewhere) {
+        return elsewhere ? Steps.unavailableElsewhere(step) : Steps.unavailable(step);
     }
 
     /** The state as readers see it now. */
@@ -100,11 +147,13 @@ public final class Attempts {
         order.version += rounds + changesOf(clock) - order.outage.changes();
         // An order that has found its step quiet blames no provider until the clock runs again.
         boolean blameless = order.reason == Reason.DELAYED && changesOf(clock) == order.outage.changes();
-        if (!blameless || clock.getDownMillis() != order.outage.downMillis()) {
+        boolean wasOver = !clock.getDown()
+                && clock.getLateTo() == clock.getDownMillis()
+                && clock.getLateTo() > order.outage.downMillis()
+                && clock.getLateUntil() < order.countedAt;
+        if (!wasOver && (!blameless || clock.getDownMillis() != order.outage.downMillis())) {
             order.version += blameless ? 1 : 0;
-            order.reason = clock.getElsewhere()
-                    ? Steps.unavailableElsewhere(countedStep(order))
-                    : Steps.unavailable(countedStep(order));
+            order.reason = blameOf(countedStep(order), clock.getElsewhere());
         }
         if (clock.getStalled()) {
             order.reason = Reason.DELAYED;
@@ -185,9 +234,7 @@ public final class Attempts {
         if (!heardLately) {
             clockOf(delay.step()).set(tx, heard(tx, clock, clock));
         }
-        order.reason = delay.elsewhere()
-                ? Steps.unavailableElsewhere(countedStep(order))
-                : Steps.unavailable(countedStep(order));
+        order.reason = blameOf(countedStep(order), delay.elsewhere());
         order.countedAt = tx.wallMillis();
         order.retries = new Retries(
                 Math.max(order.retries.failingMillis(), delay.failingMillis()),
@@ -233,7 +280,7 @@ public final class Attempts {
         }
     }
 
-    private static long budgetMillis(Transaction tx) {
+    static long budgetMillis(Transaction tx) {
         return Tables.TOTALS.get(tx).getRetryBudgetMillis();
     }
 
@@ -283,7 +330,17 @@ public final class Attempts {
         long unnoticed = Math.min(
                 clock.getUnnoticedMillis() - order.outage.unnoticedMillis(),
                 Math.max(0, clock.getNoticedAt() - order.countedAt));
-        return order.retries.failingMillis() + unnoticed + downMillis - order.outage.downMillis();
+        return order.retries.failingMillis()
+                + unnoticed
+                + downMillis
+                - order.outage.downMillis()
+                - missedMillis(order, clock);
+    }
+
+    /** The part of an outage that was heard of after the order was counted, and had gone by before. */
+    private static long missedMillis(OrderState order, OutageClock clock) {
+        long heardLate = clock.getLateTo() - Math.max(clock.getLateFrom(), order.outage.downMillis());
+        return Math.max(0, heardLate - Math.max(0, clock.getLateUntil() - order.countedAt));
     }
 
     private static void countNow(Transaction tx, OrderState order, OutageClock clock) {

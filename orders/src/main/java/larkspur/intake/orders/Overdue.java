@@ -13,7 +13,7 @@ import larkspur.spi.Transaction;
  */
 public final class Overdue {
     /** A step that is this quiet may have no majority, and then can't report why it is held up. So no provider is blamed. */
-    private static final long LONGEST_SILENCE_MILLIS = 10_000;
+    static final long LONGEST_SILENCE_MILLIS = 10_000;
 
     private Overdue() {}
 

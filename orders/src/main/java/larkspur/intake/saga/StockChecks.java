@@ -11,6 +11,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.ShortLines;
+import larkspur.events.v1.Step;
 import larkspur.intake.feed.Partitioning;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
@@ -39,7 +40,11 @@ public final class StockChecks {
 
     /** Starts a new order's saga. */
     public void start(StoredOrder order, PackedBasket basket, OrderPlaced placed) {
-        if (order.state().free || !soldOut.hasAnyOf(basket) || basket.takesWhatIsInStock()) {
+        // A wait before stock may be for the goods' delivery.
+        if (order.state().free
+                || !soldOut.hasAnyOf(basket)
+                || basket.takesWhatIsInStock()
+                || order.state().hasWaitsBefore(Step.STOCK)) {
             order.publish(placed);
             return;
         }

@@ -92,6 +92,12 @@ public final class Tables {
     public static final Table<UInt32Value> WAIT_TIMEOUTS =
             new Table<>('b', UInt32Value.getDefaultInstance()).inSection('T');
 
+    /** Likewise, by when to look at an answer that is awaited. From cluster version 7. */
+    public static final Table<Empty> AWAITED_ANSWERS = new Table<>('b', Empty.getDefaultInstance()).inSection('A');
+
+    /** Likewise, by when the order left its wait. From cluster version 7. */
+    public static final Table<Empty> RESUMED_ORDERS = new Table<>('b', Empty.getDefaultInstance()).inSection('G');
+
     /** By bucket. */
     public static final Table<OrderRow> UNREAD_AT_SPLIT =
             new Table<>('b', OrderRow.getDefaultInstance()).inSection('U');

@@ -109,15 +109,15 @@ public final class Passes {
         askForNote(order, place);
     }
 
-    /**
-     * The provider of the step that waits takes the note, since the order could not go on without that one anyway. The last pass can confirm
-     * the order with no further call, so its note needs both providers' fences, as a booking does.
-     */
+    /** The last pass can confirm the order with no further call, so its note needs both providers' fences, as a booking does. */
     static void askForNote(StoredOrder order, int place) {
+        Step gate = order.state().waits.getWaits(place).getTerms().getBefore();
+        askForNote(order, place, WaitLists.firstToNotePass(order.state(), gate), gate == Step.DONE);
+    }
+
+    static void askForNote(StoredOrder order, int place, Step step, boolean needsBothFences) {
         OrderState state = order.state();
         Wait wait = state.waits.getWaits(place);
-        Step before = wait.getTerms().getBefore();
-        boolean atPayment = !state.free && (before == Step.PAYMENT || before == Step.DONE);
         Pass.Builder noted = wait.getEnd().toBuilder().clearNote();
         Amendments.pendingAt(state, place).map(Amendments::withoutAddress).ifPresent(noted::setAmendment);
         ByteString memo = noted.build().toByteString();
@@ -126,8 +126,8 @@ public final class Passes {
                 Decision.PASSED,
                 Notes.about(order)
                         .setNumber(place)
-                        .setMayBeBooked(before == Step.DONE)
-                        .addSteps(atPayment ? Step.PAYMENT : Step.SHIPPING)
+                        .setMayBeBooked(needsBothFences)
+                        .addSteps(step)
                         .setMemo(memo));
     }
 

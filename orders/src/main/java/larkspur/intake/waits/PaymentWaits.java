@@ -183,7 +183,7 @@ public final class PaymentWaits {
                         .clearWoken()
                         .setQuestions(payment.getQuestions() + 1));
         PaymentWait asked = order.state().waits.getPayment();
-        order.publish(new ResumeWanted(asked.getQuestions(), asked.getAskedAtEnd()));
+        order.publish(new ResumeWanted(asked.getQuestions(), asked.getAskedAtEnd(), false));
     }
 
     private static void timeOut(StoredOrder order) {

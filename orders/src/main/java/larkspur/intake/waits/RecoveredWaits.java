@@ -10,6 +10,7 @@ import larkspur.events.Operation;
 import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.ShortLines;
 import larkspur.events.v1.Step;
+import larkspur.intake.orders.Activity;
 import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -117,9 +118,8 @@ public final class RecoveredWaits {
 
     /** Whether the order has done nothing but wait since the copy, so that no history can have shown it stuck. */
     public static boolean hasOnlyWaited(OrderState stored, OrderState recovered, Ledger ledger) {
-        return stored.isUnderWay()
+        return Activity.of(stored) instanceof Activity.Waiting
                 && stored.isHeldBack()
-                && !stored.isRenewing()
                 && recovered.isHeldBack()
                 && recovered.gate() == stored.gate()
                 && (ledger.holdsMade() == 0 || !ledger.isHoldReleased())
@@ -128,6 +128,7 @@ public final class RecoveredWaits {
 
     /** Recovery has dropped all calls, so the notes that are still awaited are asked for again. */
     public static void resume(StoredOrder order) {
+        Waits.changeList(order, WaitList.Builder::clearAskedBoth);
         Waits.proceed(order);
         for (int place = 0; place < order.state().waits.getWaitsCount(); place++) {
             if (order.state().waits.getWaits(place).getAwaitsNote()) {

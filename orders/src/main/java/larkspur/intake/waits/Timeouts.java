@@ -87,15 +87,23 @@ public final class Timeouts {
         if (outlastsItsHold(order)
                 && order.knowsProviderTime()
                 && Holds.needsRenewal(order.state().holdExpiresAt, order.providerMillis())) {
-            Waits.changeList(order, list -> list.setRenewalAwaitsNote(true));
-            Notes.ask(
+            Waits.changeList(
                     order,
-                    Decision.RENEWAL,
-                    Notes.about(order)
-                            .setNumber(order.state().replays.count())
-                            .setMayBeBooked(true)
-                            .addSteps(Step.PAYMENT));
+                    list -> list.setRenewalAwaitsNote(true)
+                            .setRenewalNote(order.state().replays.count() + 1));
+            askForRenewalNote(order, Step.PAYMENT);
         }
+    }
+
+    static void askForRenewalNote(StoredOrder order, Step step) {
+        int note = order.state().waits.getRenewalNote();
+        Notes.ask(
+                order,
+                Decision.RENEWAL,
+                Notes.about(order)
+                        .setNumber(note == 0 ? order.state().replays.count() : note - 1)
+                        .setMayBeBooked(true)
+                        .addSteps(step));
     }
 
     /** If one of them cancels the order, none is passed. */
@@ -118,10 +126,11 @@ public final class Timeouts {
         }
     }
 
-    /** Payment's provider has a note that the hold is about to be renewed. The order may have gone on meanwhile. */
-    public static void renewalNoted(StoredOrder order) {
-        if (order.state().waits.getRenewalAwaitsNote()) {
-            Waits.changeList(order, WaitList.Builder::clearRenewalAwaitsNote);
+    /** A provider has a note that the hold is about to be renewed. The order may have gone on meanwhile, even to its next renewal. */
+    public static void renewalNoted(StoredOrder order, int note) {
+        int awaited = order.state().waits.getRenewalNote();
+        if (order.state().waits.getRenewalAwaitsNote() && (note == 0 || note >= awaited)) {
+            Waits.changeList(order, list -> list.clearRenewalAwaitsNote().clearRenewalNote());
             if (outlastsItsHold(order)) {
                 Replays.renew(order, List.of(), List.of());
             }
@@ -129,7 +138,7 @@ public final class Timeouts {
     }
 
     /** Moves the order's row in the timer to the next moment at which something is due, and notes that in its list. */
-    public static WaitList.Builder follow(StoredOrder order, WaitList.Builder list) {
+    public static void follow(StoredOrder order, WaitList.Builder list) {
         OrderState state = order.state();
         long renewal = !outlastsItsHold(order) || list.getRenewalAwaitsNote()
                 ? 0
@@ -154,7 +163,7 @@ public final class Timeouts {
         if (next != 0 && (next != present || !names.equals(OpenWaits.namesIn(order.before())))) {
             TIMER.set(order.tx(), next, key, names);
         }
-        return list.setRenewalDueMillis(renewal).setTimerMillis(next);
+        list.setRenewalDueMillis(renewal).setTimerMillis(next);
     }
 
     private static boolean isRunning(Wait wait) {

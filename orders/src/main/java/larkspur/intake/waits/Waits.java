@@ -121,7 +121,8 @@ public final class Waits {
                 .clearBooking()
                 .clearMayRenew()
                 .clearRenewalDueMillis()
-                .clearRenewalAwaitsNote();
+                .clearRenewalAwaitsNote()
+                .clearRenewalNote();
     }
 
     private static void open(StoredOrder order, Step gate) {

@@ -62,6 +62,12 @@ public enum Feature {
 
     /** A recovery may leave the mark of the cluster's present version at the adapters. Release 0.6.0 recovers no shard that has one. */
     VERSION_MARKS(7),
+    /** Either provider may take the note that ends a wait, and an order that such a note or a challenge holds up counts its attempts. */
+    AWAITED_ANSWERS(7),
+    /** A shard lists the orders that are pending after a wait by their age. An earlier release would leave their rows behind. */
+    RESUMED_AGES(7),
+    /** An outage that is heard of late counts only for the orders that were there. An earlier release would show the others higher versions. */
+    LATE_OUTAGES(7),
 
     /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
     LATE_SPLIT_COUNTS(6),

@@ -113,7 +113,7 @@ class AmendmentsTest {
     void aCancellationMakesNoRefusalOfAnAmendmentThatTookEffect() {
         run(shop -> {
             SeenOrder order = place(shop, waiting(shop, "shipping", "confirm"));
-            shop.fail("refuse unbook");
+            shop.fail("refuse unbook", "refuse void");
             assertThat(shop.askOnce(Amenders.amending(order, "gate0", fewer())).getHttpStatus())
                     .isEqualTo(503);
             shop.heal();

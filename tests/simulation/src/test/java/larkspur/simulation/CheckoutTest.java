@@ -51,7 +51,7 @@ class CheckoutTest {
 
     @Test
     void anAbandonedChallengeIsVoidedButOnlyOnceTheProviderHasHadTheLastWord() {
-        Shop.run(shop -> {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
             SeenOrder order = checkOut(shop, "tok_challenge", 3);
             shop.takeDown(Provider.PAYMENT);
             shop.idle(TIMEOUT_SECONDS + 10);
@@ -301,7 +301,7 @@ class CheckoutTest {
         shop.restore(copy);
     }
 
-    private static void requireThatAReplayPays(Shop shop, SeenOrder order) {
+    static void requireThatAReplayPays(Shop shop, SeenOrder order) {
         shop.intervene("replay", order);
         shop.idle(40);
         assertThat(shop.read(order).getCharge()).isEqualTo("charged");
@@ -314,7 +314,7 @@ class CheckoutTest {
                 .toList();
     }
 
-    private static SeenOrder checkOut(Shop shop, String token, int tries) {
+    static SeenOrder checkOut(Shop shop, String token, int tries) {
         Exchange.Builder order =
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().getFirst());
         order.getPlaceBuilder()
@@ -327,7 +327,7 @@ class CheckoutTest {
         return shop.read(placed);
     }
 
-    private static String summary(SeenOrder order) {
+    static String summary(SeenOrder order) {
         return String.join(
                 " ",
                 order.getStatus(),

@@ -31,6 +31,27 @@ record SoldOutTest(boolean apart) {
     }
 
     @Test
+    void anOrderThatWaitsForADeliveryIsNotCheckedBeforeThat() {
+        run(shop -> {
+            Exchange.Builder request = WaitsTest.waiting(shop, "customer-1", "stock", Duration.ofDays(3), "cancel");
+            request.getPlaceBuilder()
+                    .getContentsBuilder()
+                    .clearLines()
+                    .addLinesBuilder()
+                    .setSku("GONE")
+                    .setQuantity(1)
+                    .setUnitPrice(900);
+            SeenOrder order = shop.ask(request).getOrders(0);
+            shop.idle(3);
+            stock(shop, 1);
+
+            assertThat(WaitsTest.pass(shop, order).getHttpStatus()).isEqualTo(202);
+            shop.awaitRest();
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
     void theFirstBuyerAfterARestockGetsTheItem() {
         run(shop -> {
             stock(shop, 1);

@@ -123,10 +123,13 @@ class WaitsTest {
         run(shop -> {
             SeenOrder order = place(shop, "confirm", LONG, "cancel");
             shop.fail("refuse void");
-            assertThat(shop.askOnce(Clients.passing(order, "gate")).getHttpStatus())
-                    .isEqualTo(503);
+            List<Exchange> answers = new ArrayList<>();
+            shop.world.clients.shop(Clients.passing(order, "gate"), answers::add);
+            shop.world.simulation.runFor(Duration.ofMillis(100));
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.heal();
+            shop.idle(2);
+            assertThat(answers).extracting(Exchange::getProblem).containsExactly("wait_closed");
 
             assertThat(pass(shop, order).getProblem()).isEqualTo("wait_closed");
             shop.awaitRest();
@@ -429,14 +432,14 @@ class WaitsTest {
     }
 
     /** It has a second to get there. */
-    private static SeenOrder place(Shop shop, String before, Duration timeout, String then) {
+    static SeenOrder place(Shop shop, String before, Duration timeout, String then) {
         SeenOrder order =
                 shop.ask(waiting(shop, "customer-2", before, timeout, then)).getOrders(0);
         shop.idle(1);
         return order;
     }
 
-    private static Exchange.Builder waiting(Shop shop, String customer, String before, Duration timeout, String then) {
+    static Exchange.Builder waiting(Shop shop, String customer, String before, Duration timeout, String then) {
         Exchange.Builder request = shop.world.shoppers.newOrder(customer);
         request.getPlaceBuilder()
                 .getContentsBuilder()
@@ -448,11 +451,11 @@ class WaitsTest {
         return request;
     }
 
-    private static Exchange pass(Shop shop, SeenOrder order) {
+    static Exchange pass(Shop shop, SeenOrder order) {
         return shop.decide(Clients.passing(order, "gate"));
     }
 
-    private static List<String> listed(Shop shop, String name) {
+    static List<String> listed(Shop shop, String name) {
         List<String> orders = new ArrayList<>();
         String cursor = "";
         do {
@@ -463,7 +466,7 @@ class WaitsTest {
         return orders;
     }
 
-    private static String state(SeenOrder order) {
+    static String state(SeenOrder order) {
         return order.getWaits(0).getState();
     }
 }

@@ -1,0 +1,195 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.CheckoutTest.checkOut;
+import static larkspur.simulation.Checkouts.givingCard;
+import static larkspur.simulation.Checkouts.waking;
+import static larkspur.simulation.WaitsTest.listed;
+import static larkspur.simulation.WaitsTest.place;
+import static larkspur.simulation.WaitsTest.state;
+import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Orders with waits that meet an outage. */
+class HeldUpWaitsTest {
+    private static final int BUDGET_SECONDS = 10;
+    private static final Plan PLAN = Shop.small(Duration.ofSeconds(BUDGET_SECONDS), Duration.ofSeconds(1), 3);
+    private static final Duration LONG = Duration.ofDays(30);
+
+    @ParameterizedTest
+    @CsvSource({
+        "payment, PAYMENT, payment_unavailable",
+        "stock, WAREHOUSE, warehouse_unavailable",
+        "shipping, WAREHOUSE, warehouse_unavailable"
+    })
+    void anOrderThatTimesOutIntoAnOutageSaysWhyAndIsStuckAfterItsBudget(String before, Provider down, String reason) {
+        run(shop -> {
+            SeenOrder order = place(shop, before, Duration.ofSeconds(3), "pass");
+            shop.takeDown(down);
+            shop.idle(5);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason, WaitsTest::state)
+                    .containsExactly("pending", reason, "passed");
+
+            shop.idle(BUDGET_SECONDS + 5);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason, SeenOrder::getCharge)
+                    .containsExactly("stuck", reason, "uncharged");
+
+            shop.heal();
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
+    }
+
+    @Test
+    void aRenewalThatMeetsAnOutageIsStuckAfterItsBudgetAndStaysSoThroughARestore() {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':66}");
+            SeenOrder order = place(shop, "confirm", LONG, "cancel");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.takeDown(PAYMENT);
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0}");
+            shop.idle(64);
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+            shop.idle(BUDGET_SECONDS + 5);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            assertThat(listed(shop, "gate")).containsExactly(order.getId());
+
+            shop.world.recoveries.leaveParked();
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"payment, PAYMENT", "stock, WAREHOUSE", "shipping, WAREHOUSE", "confirm, PAYMENT"})
+    void aPassThatTheOtherProviderHasNotedOutlastsARestore(String before, Provider down) {
+        run(shop -> {
+            SeenOrder order = place(shop, before, LONG, "cancel");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.takeDown(down);
+            assertThat(shop.askOnce(Clients.passing(order, "gate")).getHttpStatus())
+                    .isEqualTo(202);
+
+            shop.restore(copy);
+
+            assertThat(state(shop.read(order))).isEqualTo("passed");
+            shop.awaitRest();
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture", "dispatch");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pass", "cancel"})
+    void anOrderWhoseNoteNoProviderTakesSaysWhyAndStaysListed(String then) {
+        run(shop -> {
+            SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), then);
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(5);
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+
+            for (int look = 0; look < 3; look++) {
+                shop.idle(25);
+                assertThat(listed(shop, "gate")).containsExactly(order.getId());
+            }
+            assertThat(shop.read(order).getAttempt()).isBetween(4, 5);
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.read(order).getStatus()).isEqualTo(then.equals("pass") ? "confirmed" : "cancelled");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore could make it pending again", withExceptions = KnownFailure.class)
+    void anOrderWhoseNoteNoProviderTakesIsStuckAfterItsBudget() {
+        String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), "pass");
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(3 * BUDGET_SECONDS);
+            String shown = shop.read(order).getStatus();
+            shop.heal();
+            shop.idle(70);
+            return shown;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
+    }
+
+    @Test
+    void aChallengeThatPaymentCannotTellOfStaysListedSaysWhyAndIsStuckAfterItsBudget() {
+        run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            shop.takeDown(PAYMENT);
+            shop.decide(waking(order));
+            shop.idle(3);
+            assertThat(listed(shop, "payment")).containsExactly(order.getId());
+            assertThat(CheckoutTest.summary(shop.read(order)))
+                    .isEqualTo("pending payment_unavailable unknown open action");
+
+            shop.idle(BUDGET_SECONDS);
+            assertThat(CheckoutTest.summary(shop.read(order)))
+                    .isEqualTo("stuck payment_unavailable unknown closed action");
+            assertThat(listed(shop, "payment")).isEmpty();
+
+            shop.heal();
+            shop.idle(70);
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
+    }
+
+    /** The provider calls a payment declined once it has been voided. */
+    @Test
+    void aQuestionThatIsAnsweredAfterItsChallengeWasGivenUpRejectsNoOrderInARecovery() {
+        run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'resume'}]");
+            shop.decide(waking(order));
+            shop.idle(BUDGET_SECONDS + 3);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.heal();
+            shop.idle(70);
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
+    }
+
+    @Test
+    void aCheckoutShowsNoAttemptsOfAnOutageThatItHasWaitedThrough() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.takeDown(PAYMENT);
+            shop.place(30);
+            shop.idle(20);
+            shop.heal();
+            shop.idle(20);
+
+            shop.decide(givingCard(order, "a", "tok_decline_again"));
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getAttempt, SeenOrder::getReason)
+                    .containsExactly(1, "");
+        });
+    }
+
+    private static void run(Consumer<Shop> script) {
+        Shop.run(PLAN, Plant.NONE, script);
+    }
+}
