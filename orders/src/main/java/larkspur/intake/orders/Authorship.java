@@ -14,6 +14,8 @@ public final class Authorship {
     private Authorship() {}
 
     /**
+     * Adds an action to the order.
+     *
      * @param by empty below cluster version 6, and for what the nodes do by themselves
      */
     public static void record(StoredOrder order, Verb verb, String subject, String by) {

@@ -22,7 +22,11 @@ public final class Unanswered {
 
     private Unanswered() {}
 
-    /** @param asked the steps that could answer, of which the first is blamed if the others are no more suspect */
+    /**
+     * Brings the reason and the attempts up to date.
+     *
+     * @param asked the steps that could answer, of which the first is blamed if the others are no more suspect
+     */
     public static void count(StoredOrder order, List<Step> asked) {
         Transaction tx = order.tx();
         long age = ageMillis(order);

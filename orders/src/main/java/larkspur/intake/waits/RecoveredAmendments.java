@@ -55,7 +55,7 @@ final class RecoveredAmendments {
                     .setAddressId(UNKNOWN_ADDRESS)
                     .clearShipTo()
                     .build();
-            order.changeVisibly(state -> Amendments.putIntoEffect(state, lost));
+            order.change(state -> Amendments.putIntoEffect(state, lost));
         }
     }
 

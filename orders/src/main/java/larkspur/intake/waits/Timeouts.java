@@ -35,7 +35,10 @@ public final class Timeouts {
     /** A provider whose holds last only seconds must not have the card authorized all the time. */
     private static final long LEAST_MILLIS_TO_A_RENEWAL = 60_000;
 
-    /** The list of open waits is read from the timer, so an order whose open waits have nothing due gets a row for this long at a time. */
+    /**
+     * The list of open waits is read from the timer. So an order whose next moment depends on an answer keeps a row for this long at a time.
+     * The next question or renewal comes no sooner, so the row moves only toward the list's end, and no page misses it.
+     */
     private static final long LISTED_FOR_MILLIS = 30_000;
 
     private static final long PAUSE_FOR_A_RECOVERY_MILLIS = 1000;
@@ -152,9 +155,11 @@ public final class Timeouts {
                 .orElse(0);
         long present = list.getTimerMillis();
         UInt32Value names = OpenWaits.namesIn(state);
-        if (next == 0 && names.getValue() != 0) {
+        boolean renews = state.isUnderWay() && (state.isRenewing() || list.getRenewalAwaitsNote());
+        if (names.getValue() != 0 && (next == 0 || renews)) {
             long now = order.tx().elapsedMillis();
-            next = present > now ? present : now + LISTED_FOR_MILLIS;
+            long listed = present > now ? present : now + LISTED_FOR_MILLIS;
+            next = next == 0 ? listed : Math.min(next, listed);
         }
         ByteString key = order.subject().key();
         if (next != present && present != 0) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** Orders with waits that meet an outage. */
 class HeldUpWaitsTest {
@@ -126,6 +127,28 @@ class HeldUpWaitsTest {
         });
 
         KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
+    }
+
+    @Test
+    void noPageMissesAWaitWhoseHoldIsRenewedMeanwhile() {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':70}");
+            place(shop, "payment", Duration.ofMinutes(5), "cancel");
+            place(shop, "payment", Duration.ofMinutes(5), "cancel");
+            SeenOrder renewed = place(shop, "stock", Duration.ofMinutes(6), "cancel");
+            shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'authorize':{'p50':900,'p99':900}}}");
+            shop.idle(55);
+            shop.await(Clients.pathOf(renewed), order -> order.path("replays").asInt() == 1);
+            JsonNode first = shop.get("/v1/waits?limit=1");
+            shop.idle(2);
+
+            JsonNode rest =
+                    shop.get("/v1/waits?cursor=" + first.path("next_cursor").asString());
+
+            assertThat(first.toString() + rest).contains(renewed.getId());
+            shop.intervene("cancel", renewed);
+            shop.idle(300);
+        });
     }
 
     @Test
