@@ -14,10 +14,16 @@ public final class Claims {
         }
     }
 
+    /** Takes the place of an owner. */
+    private static final String REFUSED = "refused";
+
     private final Database database;
 
     /** Nothing can execute under these, but their rows may exist, since a commit failed. This process's next try takes such a row over. */
     private final Set<Claim> unused = ConcurrentHashMap.newKeySet();
+
+    /** Requests that were turned down for good, and whose rows don't say so yet. */
+    private final Set<String> refused = ConcurrentHashMap.newKeySet();
 
     public Claims(Database database) {
         this.database = database;
@@ -44,6 +50,24 @@ public final class Claims {
             unused.add(claim);
             throw failure;
         }
+    }
+
+    /** Records that the provider has turned the request down for good. The right stays taken, and any later try can learn why. */
+    public void refuse(Claim claim) {
+        refused.add(claim.request);
+        var _ = database.query(
+                "UPDATE claims SET owner = ? WHERE request = ? AND owner = ?",
+                _ -> true,
+                REFUSED,
+                claim.request,
+                claim.owner);
+        refused.remove(claim.request);
+    }
+
+    public boolean wasRefused(String request) {
+        return refused.contains(request)
+                || !database.query("SELECT FROM claims WHERE request = ? AND owner = ?", _ -> true, request, REFUSED)
+                        .isEmpty();
     }
 
     /** Gives the right back, for a request that the provider has turned away. */

@@ -87,7 +87,8 @@ public final class Database implements AutoCloseable {
                 END IF;
                 IF obj_description('keys'::regclass, 'pg_class') IS NULL THEN
                     UPDATE keys SET plan = plan || '{"return_url": ""}' WHERE state IN ('decided', 'closed') AND plan ->> 'return_url' <> '';
-                    COMMENT ON TABLE keys IS 'The plan of a key that has ended has no return_url.';
+                    DELETE FROM jobs USING keys WHERE keys.key = jobs.key AND state = 'closed';
+                    COMMENT ON TABLE keys IS 'A key that has ended keeps no return_url, and a closed one no job.';
                 END IF;
             END $$""";
 

@@ -11,27 +11,24 @@ record JobTable(Database database) {
             SELECT FROM keys WHERE order_id = ? AND operation = 'dispatch'
                 AND (state IN ('sent', 'settling', 'closing') OR verdict ->> 'result' = 'dispatched')""";
 
-    void put(Call booking) {
-        run(
-                "INSERT INTO jobs VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET order_id = excluded.order_id, body = excluded.body",
-                booking.key(),
-                booking.order(),
-                booking.body().toString());
+    /**
+     * Stores the call's lines and address. Returns false if its key has been closed meanwhile, since nothing would delete the row then, or if
+     * an undo of the order's booking or reservation has begun and the call is a dispatch.
+     */
+    boolean put(Call call) {
+        return !database.query("""
+                        INSERT INTO jobs SELECT key, order_id, ? FROM keys own
+                        WHERE key = ? AND state = 'open' AND NOT EXISTS (
+                            SELECT FROM keys WHERE own.operation = 'dispatch' AND order_id = own.order_id
+                                AND operation IN ('unbook', 'release') AND plan IS NOT NULL AND state <> 'closed')
+                        FOR SHARE
+                        ON CONFLICT (key) DO UPDATE SET order_id = excluded.order_id, body = excluded.body RETURNING 1""", _ -> true, call.body().toString(), call.key())
+                .isEmpty();
     }
 
-    /** Returns false if an undo of the order's booking or reservation has begun. */
-    boolean putUnlessUndone(Call dispatch) {
-        return !database.query(
-                        """
-                        INSERT INTO jobs SELECT ?, ?, ? WHERE NOT EXISTS (
-                            SELECT FROM keys WHERE order_id = ? AND operation IN ('unbook', 'release') AND plan IS NOT NULL AND state <> 'closed')
-                        ON CONFLICT (key) DO UPDATE SET body = excluded.body RETURNING 1""",
-                        _ -> true,
-                        dispatch.key(),
-                        dispatch.order(),
-                        dispatch.body().toString(),
-                        dispatch.order())
-                .isEmpty();
+    /** For the transaction that closes this key. */
+    static void deleteClosed(Database.Transaction tx, String key) {
+        tx.run("DELETE FROM jobs WHERE key = ?", key);
     }
 
     /** For the transaction that stores this key's verdict "dispatched". Until then a look-up may call the dispatch off, and the next needs the job. */
@@ -70,15 +67,7 @@ record JobTable(Database database) {
                 && database.query(DISPATCHES, _ -> true, order).isEmpty();
     }
 
-    void delete(String key) {
-        run("DELETE FROM jobs WHERE key = ?", key);
-    }
-
     void deleteAllOf(String order) {
-        run("DELETE FROM jobs WHERE order_id = ?", order);
-    }
-
-    private void run(String sql, Object... values) {
-        var _ = database.query(sql, _ -> true, values);
+        var _ = database.query("DELETE FROM jobs WHERE order_id = ?", _ -> true, order);
     }
 }

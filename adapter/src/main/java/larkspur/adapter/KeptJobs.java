@@ -62,7 +62,8 @@ final class KeptJobs {
                 return trial;
             }
             book.callOff(draft);
-            jobs.put(call);
+            // If the key has been closed meanwhile, this plan is not stored either.
+            var _ = jobs.put(call);
             return marked(new Plan(Map.of()), call.order(), call.key());
         }
 
@@ -93,9 +94,7 @@ final class KeptJobs {
 
         @Override
         public void callOff(Plan plan) throws ProviderFailure {
-            if (isOfJob(plan)) {
-                jobs.delete(plan.get(JOB));
-            } else {
+            if (!isOfJob(plan)) {
                 book.callOff(plan);
             }
         }
@@ -115,7 +114,7 @@ final class KeptJobs {
             // address.
             if (call.awaitsDispatch()
                     && earlier.stream().noneMatch(made -> made.ended("booked") && !isKept(made))
-                    && jobs.putUnlessUndone(call)) {
+                    && jobs.put(call)) {
                 return prepare(call, call.key(), call.body().deepCopy().asObject(), earlier);
             }
             return NOTHING;

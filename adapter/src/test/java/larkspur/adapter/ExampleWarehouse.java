@@ -34,6 +34,7 @@ final class ExampleWarehouse implements Backend {
     volatile Optional<Instant> losesAnswersAt = Optional.empty();
     Optional<Instant> booksAt = Optional.empty();
     boolean throttlesReads;
+    volatile Runnable beforeDraft = () -> {};
     volatile Runnable beforeStart = () -> {};
 
     ExampleWarehouse() {
@@ -89,6 +90,7 @@ final class ExampleWarehouse implements Backend {
             if (call.body().path(address).path("postal_code").asString("").equals("00000")) {
                 return Verdict.of("undeliverable");
             }
+            beforeDraft.run();
             jobs.put(call.key(), "draft");
             labels.put(call.key(), new Label(call.order(), operation));
             if (call.allowsPart() && call.body().at("/lines/0/quantity").asInt() > MOST_UNITS) {

@@ -169,6 +169,18 @@ class KeptJobsTest {
     }
 
     @Test
+    void aBookingThatIsClosedOrBlockedLeavesNoAddress() throws IOException {
+        warehouse.beforeDraft = () -> adapter.closeKey("parcel");
+        assertThat(book().summary()).isEqualTo("blocked");
+        warehouse.beforeDraft = () -> {};
+        adapter.post("book", "second", BOOKING.formatted("12345"));
+        assertThat(adapter.post("book", "third", BOOKING.formatted("SW1A")).summary())
+                .isEqualTo("blocked");
+
+        assertThat(postgres.dump(url)).doesNotContain("SW1A");
+    }
+
+    @Test
     void anErasureRemovesAJobThatWasNeverDispatchedAndOtherNotesDoNot() throws IOException {
         book();
         adapter.post("unbook", "shipment", "'of':'unused','reason':'shipment'");

@@ -225,4 +225,20 @@ class StripeErrorsTest extends StripeFixture {
                 .isEqualTo(outcome);
         assertThat(money()).isEqualTo(CHARGED);
     }
+
+    @Test
+    void aSmallRefundThatIsTurnedDownFailsThoughTheNextRequestIsThrottled() {
+        authorize();
+        capture();
+        stripe.account.refundByHand(900);
+        stripe.beforeNextAnswer("refund", () -> stripe.failNext("refunds", FakeStripe.Fault.RATE_LIMIT));
+        assertThat(refund("try1", "r1", 300).summary()).isEqualTo("429 not_executed");
+
+        try (var other = adapterWith(FakeStripe.KEY)) {
+            assertThat(other.post("refund", "try1", "'refund':'r1','amount':300,'currency':'USD'")
+                            .summary())
+                    .isEqualTo("not_refunded");
+        }
+        assertThat(stripe.count("refund")).isOne();
+    }
 }

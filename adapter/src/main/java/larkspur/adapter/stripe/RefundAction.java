@@ -154,6 +154,9 @@ record RefundAction(
                 .putMetadata(Metadata.REFUND, plan.get(REFUND))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
+        if (claims.wasRefused(key)) {
+            return afterRefusal(plan);
+        }
         Claims.Claim claim = new Claims.Claim(key);
         RefundService checked =
                 new RefundService(new LiveStripeResponseGetter(new ConnectFirstClient(() -> takeTurn(plan, claim))));
@@ -173,15 +176,23 @@ record RefundAction(
                 throw Failures.of(e);
             }
             if (cause == Failures.Cause.REQUEST && isFinal(e)) {
-                // The cause may be an earlier request for this refund, which has just left too little of the charge.
-                Optional<Refund> made = list(plan).refund();
-                return made.isPresent() ? verdictOf(plan, made.get()) : NOT_REFUNDED;
+                if (BY_CLAIM.equals(plan.fields().get(GUARD))) {
+                    // The verdict may fail to be stored, and no second request could then tell of this refusal.
+                    claims.refuse(claim);
+                }
+                return afterRefusal(plan);
             }
             // Stripe has just listed the refunds, so this is no outage. It repeats a 500, and may yet finish the work
             // behind it.
             intents.account().verifyKey();
             throw undecided(plan, Failures.describe(e));
         }
+    }
+
+    /** The cause may be an earlier request for this refund, which has just left too little of the charge. */
+    private Verdict afterRefusal(Plan plan) throws ProviderFailure {
+        Optional<Refund> made = list(plan).refund();
+        return made.isPresent() ? verdictOf(plan, made.get()) : NOT_REFUNDED;
     }
 
     /** An error about the idempotency key shows that another request has used it. */
