@@ -3,14 +3,19 @@ package larkspur.node;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport.RegionProof;
 import larkspur.directory.ClusterMap;
 import larkspur.directory.v1.NodeRecord;
+import larkspur.engine.fence.CallerNames;
 import larkspur.engine.fence.Witness;
 import larkspur.engine.fence.Witness.CallerFence;
 import larkspur.node.ProviderConnector.Connection;
@@ -18,6 +23,7 @@ import larkspur.providers.HttpWitness;
 import larkspur.spi.Fence;
 import larkspur.spi.Position;
 import larkspur.transport.Urls;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a provider's new addresses lead to the same adapters as its present ones. Each must show the id and the fence that a shard has at
@@ -140,30 +146,50 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
                                 switch (answer) {
                                     case Witness.Failed(String error) ->
                                         new Unproven(next + " gives no list of fences: " + error);
-                                    case Witness.Fences found -> judge(next, proof, fenceIn(before, proof), found);
+                                    case Witness.Fences found ->
+                                        judge(
+                                                next,
+                                                proof,
+                                                before instanceof Witness.Fences heard ? heard.fences() : List.of(),
+                                                found);
                                 })));
     }
 
+    /** Lists the callers of every shard, since any one of them may have been idle since the copy was taken. */
     private void ask(
             ProviderKind provider, URI url, RegionProof proof, Duration timeout, Consumer<Witness.FencesAnswer> then) {
         Connection connection = connector.open(provider, url, 1);
-        new HttpWitness(connection.client(), timeout).fences(proof.getCaller(), answer -> {
+        Iterator<String> families = IntStream.range(0, clusterMap.shardMap().founded())
+                .mapToObj(shard -> CallerNames.familyPrefix(CallerNames.lineageIn(proof.getCaller()), shard))
+                .iterator();
+        list(new HttpWitness(connection.client(), timeout), families, new ArrayList<>(), answer -> {
             connection.close().run();
             then.accept(answer);
         });
     }
 
-    private static Optional<CallerFence> fenceIn(Witness.FencesAnswer answer, RegionProof proof) {
-        return answer instanceof Witness.Fences found
-                ? found.fences().stream()
-                        .filter(each -> each.caller().equals(proof.getCaller()))
-                        .findAny()
-                : Optional.empty();
+    /** One family at a time, since a large cluster's whole list would be longer than an answer may be. */
+    private static void list(
+            Witness witness, Iterator<String> families, List<CallerFence> all, Consumer<Witness.FencesAnswer> then) {
+        witness.fences(families.next(), answer -> {
+            if (!(answer instanceof Witness.Fences found)) {
+                then.accept(answer);
+                return;
+            }
+            all.addAll(found.fences());
+            if (families.hasNext()) {
+                list(witness, families, all, then);
+            } else {
+                then.accept(new Witness.Fences(all, List.of(), found.adapter(), 0));
+            }
+        });
     }
 
-    /** @param before what the present address holds for the same caller */
-    static Finding judge(URI url, RegionProof proof, Optional<CallerFence> before, Witness.Fences found) {
-        Optional<CallerFence> held = fenceIn(found, proof);
+    /** @param before what the present address holds */
+    static Finding judge(URI url, RegionProof proof, List<CallerFence> before, Witness.Fences found) {
+        Map<String, CallerFence> byCaller = found.fences().stream()
+                .collect(Collectors.toMap(CallerFence::caller, each -> each, (first, _) -> first));
+        Optional<CallerFence> held = Optional.ofNullable(byCaller.get(proof.getCaller()));
         if (!proof.getAdapter().isEmpty() && !proof.getAdapter().equals(found.adapter())) {
             return new OtherAdapters("%s is another adapter than %s, whose id is %s"
                     .formatted(url, proof.getRegion(), proof.getAdapter()));
@@ -177,15 +203,20 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
             return new OtherAdapters("%s lacks this cluster's fence at %s, so it is another adapter or an old copy"
                     .formatted(url, proof.getRegion()));
         }
-        // Under another fence they are not copies of each other, and the shard will close for a recovery.
-        boolean sameFence = before.map(CallerFence::fence).equals(held.map(CallerFence::fence));
-        return sameFence && highestOf(held).compareTo(highestOf(before)) < 0
+        return before.stream().anyMatch(heard -> lacksCallsOf(heard, byCaller.get(heard.caller())))
                 ? new Unproven("%s lacks calls that %s has heard, so its database is an old copy"
                         .formatted(url, proof.getRegion()))
                 : new SameAdapters();
     }
 
-    private static String highestOf(Optional<CallerFence> held) {
-        return held.flatMap(CallerFence::highest).map(Position::text).orElse("");
+    /** Under a later fence it is no copy, and the shard will close for a recovery unless that fence is its own. */
+    private static boolean lacksCallsOf(CallerFence heard, @Nullable CallerFence held) {
+        return held == null
+                || held.fence().isOlderThan(heard.fence())
+                || (held.fence().equals(heard.fence()) && highestOf(held).compareTo(highestOf(heard)) < 0);
+    }
+
+    private static String highestOf(CallerFence held) {
+        return held.highest().map(Position::text).orElse("");
     }
 }

@@ -32,8 +32,24 @@ class AddressCheckTest {
         assertThat(List.of(judge(FENCE, 100), judge(FENCE, 101))).containsOnly(new AddressCheck.SameAdapters());
     }
 
+    @Test
+    void aCopyThatLacksOnlyAnotherShardsCallsIsRefused() {
+        CallerFence busy =
+                new CallerFence("shop/s1/orders/payment-r0", FENCE, Optional.of(new Position(FENCE, 1, 42)), 0);
+        CallerFence behind = new CallerFence(busy.caller(), FENCE, Optional.of(new Position(FENCE, 1, 40)), 0);
+        CallerFence idle = held(FENCE, 100);
+
+        assertThat(judge(List.of(idle, busy), List.of(idle, behind))).isInstanceOf(AddressCheck.Unproven.class);
+        assertThat(judge(List.of(idle, busy), List.of(idle))).isInstanceOf(AddressCheck.Unproven.class);
+        assertThat(judge(List.of(idle, behind), List.of(busy, idle))).isEqualTo(new AddressCheck.SameAdapters());
+    }
+
     /** The present address has heard calls up to index 100. */
     private static AddressCheck.Finding judge(Fence fence, long heardUpTo) {
+        return judge(List.of(held(FENCE, 100)), List.of(held(fence, heardUpTo)));
+    }
+
+    private static AddressCheck.Finding judge(List<CallerFence> present, List<CallerFence> next) {
         RegionProof proof = RegionProof.newBuilder()
                 .setRegion("payment-r0")
                 .setCaller(CALLER)
@@ -41,10 +57,7 @@ class AddressCheckTest {
                 .setAdapter("first")
                 .build();
         return AddressCheck.judge(
-                URI.create("https://new.invalid"),
-                proof,
-                Optional.of(held(FENCE, 100)),
-                new Witness.Fences(List.of(held(fence, heardUpTo)), List.of(), "first", 0));
+                URI.create("https://new.invalid"), proof, present, new Witness.Fences(next, List.of(), "first", 0));
     }
 
     private static CallerFence held(Fence fence, long heardUpTo) {
