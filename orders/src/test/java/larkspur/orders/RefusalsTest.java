@@ -99,6 +99,22 @@ class RefusalsTest {
         assertThat(bench.ask(own("key", current)).hasOrder()).isTrue();
     }
 
+    /** Shards count their timelines apart, so another's old token can lie in this one's new timeline. */
+    @Test
+    void noTokenOfAnotherShardOverridesARefusalThatARestoreHasForgotten() {
+        RulesBench sibling = new RulesBench(1, 1000);
+        sibling.shards = bench.shards = 4;
+        sibling.shard = 1;
+        bench.shard = 2;
+        sibling.recoverInto(1);
+        long foreign = tokenAfterARefusal(sibling);
+
+        bench.recoverInto(1);
+        assertThat(bench.insist(own("other", 0)).hasOrder()).isTrue();
+
+        assertThat(bench.ask(own("key", foreign)).getRefusal()).isEqualTo(Refusal.STALE_TOKEN);
+    }
+
     private static long tokenAfterARefusal(RulesBench shard) {
         shard.shortOfDisk = true;
         assertThat(shard.ask(plain("key")).getRefusal()).isEqualTo(Refusal.STORAGE_FULL);

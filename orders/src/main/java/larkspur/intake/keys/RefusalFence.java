@@ -98,10 +98,10 @@ public final class RefusalFence {
 
     private static boolean isStale(Transaction tx, KeyedTry attempt, long token) {
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
-        // Like 0, a token from another block overrides no refusal.
+        // Like 0, a token from another block overrides no refusal, nor one that a restore may have forgotten.
         long worth = token / BLOCK == bounds.getIssued() / BLOCK ? token : 0;
         return token > bounds.getIssued()
-                || token < firstOfTimeline(tx)
+                || worth < firstOfTimeline(tx)
                 || (token != bounds.getNeeded() && worth < neededBy(tx, Bytes.of(attempt.sharedRow())));
     }
 
