@@ -790,6 +790,30 @@ class ErasureTest {
                 .toList();
     }
 
+    /** The renewal has voided the hold, so the order is finished before its cancellation has come round to payment. */
+    @Test
+    void theTokenOfAParkedRenewalLeavesTheRowsThoughTheUnbookingFails() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':100}");
+            Exchange.Builder placing = WaitsTest.waiting(shop, ERASED, "confirm", Duration.ofDays(1), "cancel");
+            placing.getPlaceBuilder().setPaymentToken("tok_" + secretOf(ERASED));
+            SeenOrder order = shop.ask(placing).getOrders(0);
+            shop.idle(5);
+            shop.fail("refuse authorize", "refuse unbook");
+            shop.idle(110);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isNotEmpty();
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+            assertThat(erase(shop, ERASED).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+
+            assertThat(shop.world.fleet.leaders().rowsWith(secretOf(ERASED))).isEmpty();
+            shop.heal();
+        });
+    }
+
     @Test
     void metadataLeavesTheRowsWhileTheFeedIsDown() {
         Topic topic = new Topic(1);
