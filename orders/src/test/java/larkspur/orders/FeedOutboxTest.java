@@ -18,10 +18,12 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Request;
+import larkspur.platform.ShardRange;
 import larkspur.spi.Bytes;
+import larkspur.spi.Half;
 import org.junit.jupiter.api.Test;
 
-/** The events that an earlier release has left in the outbox. */
+/** The events that an earlier release, or a split, has left in the outbox. */
 class FeedOutboxTest {
     private final RulesBench bench = new RulesBench(1, 10);
     private final List<FeedEvent> events = fiveEventsOf(bench.place("key"));
@@ -88,6 +90,49 @@ class FeedOutboxTest {
         pageAfterUpgrade();
 
         assertThat(Tables.FEED_NOTES.get(bench.intake, told)).isNull();
+    }
+
+    @Test
+    void aHalfCountsOnlyItsOwnEventsAsWaiting() {
+        keepEventsOfBuckets(0x0000, 0x8000, 0x4000, 0x8000, 0x0000, 0x4000);
+
+        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0), false));
+        assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(4);
+        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0).lowerHalf(), false));
+        assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(2);
+
+        FeedOutbox.read(
+                bench.intake,
+                ReadFeed.newBuilder().setStarts(bench.starts).setSentThrough(3).build());
+        assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(1);
+
+        FeedOutbox.turn(bench.intake, FeedMode.OFF);
+        assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isZero();
+        assertThat(FeedOutbox.backlog(bench.intake).getDiscarded()).isEqualTo(1);
+    }
+
+    @Test
+    void blanksThatAnEarlierReleaseHasPassedHideNoLaterEvent() {
+        keepEventsOfBuckets(0x8000, 0x8000);
+        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0), false));
+        Tables.FEED_BOUNDS.set(
+                bench.intake,
+                Tables.FEED_BOUNDS.get(bench.intake).toBuilder().setGone(2).build());
+
+        FeedOutbox.add(bench.intake, events.getFirst());
+
+        assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(1);
+    }
+
+    private void keepEventsOfBuckets(int... buckets) {
+        Tables.FEED_BOUNDS.set(bench.intake, FeedBounds.newBuilder().setOn(true).build());
+        for (int bucket : buckets) {
+            ByteString order = Bytes.of(bucket)
+                    .substring(Long.BYTES - Short.BYTES)
+                    .concat(events.getFirst().getOrder().substring(Short.BYTES));
+            FeedOutbox.add(
+                    bench.intake, events.getFirst().toBuilder().setOrder(order).build());
+        }
     }
 
     private void keep(FeedBounds.Builder bounds) {

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedBacklog;
 import larkspur.intake.v1.FeedBounds;
+import larkspur.intake.v1.FeedBoundsOrBuilder;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
@@ -110,12 +112,15 @@ public final class FeedOutbox {
         Partitioning.divide(tx, half);
         // An event that is lost or unreadable is passed over, since a shard that has forked can only go on.
         Map<ByteString, Long> others = new LinkedHashMap<>();
+        AtomicLong earlierBlanks = new AtomicLong();
         tx.scan(
                 Tables.FEED_EVENTS.lenient(),
                 Bytes.of(bounds.getGone() + 1),
                 Bytes.of(bounds.getLast() + 1),
                 (key, event) -> {
-                    if (!half.owns(event.getOrder())) {
+                    if (isBlank(event)) {
+                        earlierBlanks.incrementAndGet();
+                    } else if (!half.owns(event.getOrder())) {
                         others.put(key, event.getAt());
                     }
                     return true;
@@ -131,6 +136,8 @@ public final class FeedOutbox {
                 tx,
                 bounds.toBuilder()
                         .setAside(SetAside.divide(tx, half))
+                        .setBlanks(earlierBlanks.get() + others.size())
+                        .setBlanksThrough(bounds.getLast())
                         .setDiscarded(half.isChild() ? 0 : bounds.getDiscarded())
                         .build());
     }
@@ -147,7 +154,15 @@ public final class FeedOutbox {
     }
 
     private static long waiting(FeedBounds bounds) {
-        return bounds.getLast() - bounds.getGone() + bounds.getAside();
+        return bounds.getLast() - bounds.getGone() - blanks(bounds) + bounds.getAside();
+    }
+
+    private static long blanks(FeedBoundsOrBuilder bounds) {
+        return Math.clamp(bounds.getBlanksThrough() - bounds.getGone(), 0L, bounds.getBlanks());
+    }
+
+    private static boolean isBlank(FeedEvent event) {
+        return event.getSequence() == Sequences.TOLD_ALREADY;
     }
 
     private static void takeReport(Transaction tx, FeedBounds.Builder bounds, ReadFeed request) {
@@ -156,6 +171,9 @@ public final class FeedOutbox {
             long number = bounds.getGone() + 1;
             if (!unsent.isEmpty() && unsent.contains(nameOf(event(tx, number)))) {
                 SetAside.add(tx, bounds, event(tx, number));
+            }
+            if (blanks(bounds) > 0 && isBlank(event(tx, number))) {
+                bounds.setBlanks(blanks(bounds) - 1);
             }
             Tables.FEED_EVENTS.delete(tx, Bytes.of(number));
             bounds.setGone(number);
@@ -168,7 +186,7 @@ public final class FeedOutbox {
         int bytes = 0;
         while (last < bounds.getLast() && last - bounds.getGone() < MOST_EVENTS && bytes < MOST_BYTES) {
             FeedEvent event = event(tx, ++last);
-            if (event.getSequence() != Sequences.TOLD_ALREADY) {
+            if (!isBlank(event)) {
                 page.addEvents(event);
                 if (bounds.getAside() > 0 && SetAside.holds(tx, event.getOrder())) {
                     page.addHeld(event.getOrder());
