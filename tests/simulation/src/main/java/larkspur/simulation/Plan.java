@@ -57,7 +57,8 @@ record Plan(
 
     static Plan of(long seed) {
         Dice dice = new Dice(new SplittableRandom(~seed));
-        int nodes = dice.oneOf(3, 3, 3, 4, 5, 6, 7);
+        boolean splits = Extra.NEW_SHARDS.isIn(seed);
+        int nodes = splits ? dice.oneOf(4, 6, 6, 7) : dice.oneOf(3, 3, 3, 4, 5, 6, 7);
         int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3, 4);
         double faultShare = dice.oneOf(0.15, 0.4, 1.0);
         Fault certain = dice.pick(Fault.OF_ANY_SEED);
@@ -71,7 +72,7 @@ record Plan(
                 Collections.nCopies(nodes, ""),
                 Duration.ofSeconds(dice.oneOf(4, 4, 6, 60)),
                 shards,
-                dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
+                splits || dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
                 dice.chance(0.75) ? Regions.ONE : new Regions(dice.between(1, 3), dice.between(1, 3)),
                 (long) shards * dice.oneOf(3, 20, 1000, 1000),
                 Duration.ofSeconds(dice.oneOf(1, 1, 2, 4, 900)),

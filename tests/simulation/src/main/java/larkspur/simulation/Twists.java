@@ -87,7 +87,12 @@ final class Twists {
                         ? dice.oneOf(Mishap.NONE, Mishap.RESTORE, Mishap.RESTORE, Mishap.RESTORE, Mishap.TWIN)
                         : dice.chance(0.1) ? Mishap.LOST_FENCES : Mishap.NONE;
         boolean copiesInARenewal = shortHolds && mishap == Mishap.RESTORE && dice.chance(0.3);
-        world.splits.start();
+        NewShardFaults newShards = new NewShardFaults(world, dice);
+        if (Extra.NEW_SHARDS.isIn(seed)) {
+            newShards.start();
+        } else {
+            world.splits.start();
+        }
         if (!copiesInARenewal && !world.splits.offerStep(() -> begin(mishap))) {
             world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> begin(mishap));
         }
@@ -96,6 +101,7 @@ final class Twists {
         }
         Run.weather(world);
         world.splits.end();
+        newShards.end();
         world.fleet.leaders().awaitNoWrite();
         world.restartsAtRest = dice.chance(0.5);
         if (copiesInARenewal || (shortHolds && dice.chance(0.6))) {

@@ -56,6 +56,12 @@ class NewShardTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {512_000_000_000L, 512_000_000_004L, 514_000_000_000L})
+    void stormsThatStrikeAtForksKeepEveryPromise(long seed) {
+        SeedsTest.assertPassed(Run.of(seed));
+    }
+
     @Test
     void aDrainWaitsForAShardThatTheMapLacks() {
         Unreported unreported = new Unreported();
