@@ -261,8 +261,8 @@ quick() {
   with_learner 0 -DLEAVERS=0
   check 0 -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12 -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
   model=placement
-  check 1 -DTARGETS=2 -DNO_MACHINES -DNO_ZONES
-  check 0 -DTARGETS=2
+  check 1 -DNO_MACHINES
+  check 0
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2

@@ -7,31 +7,26 @@
  *   MACHINES  no machine holds a majority of the voters
  *   ZONES     nor does a zone, unless the directory has wanted two copies in one zone
  *   ARRIVES   while all nodes answer, a group without a stand-in has a step to take until it is on its target
- *   SETTLES   the steps toward one target come to an end
+ *   SETTLES   each step gets closer to the target, so that the steps toward it come to an end
  *
- * What is abstracted: a step commits at once, and a leader that is to leave has handed over. Any nodes may fall silent and return. A
+ * What is abstracted: a step commits at once, and a leader that is to leave has handed over. Up to two nodes are silent at each step. A
  * learner catches up whenever it answers, unless it is a stand-in.
  *
  * Each -DNO_... takes out one part of the rule.
  */
-#define N 7
-#ifndef TARGETS
-#define TARGETS 3
-#endif
-#define MOST_STEPS 20
+#define N 6
 
-/* Nodes 0 and 3, 1 and 4, and 2 and 5 share a machine. Node 6 has its own, in the zone of the first. */
+/* Nodes 0 and 3 share a machine, and so do 1 and 4. Node 5 has its own, in the zone of the first. */
 #define only(x) (1 << (x))
 #define has(set, x) (((set) >> (x)) & 1)
-#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5) + has(set, 6))
+#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
 #define meets(set, nodes) (((set) & (nodes)) != 0 -> 1 : 0)
-#define machines(set) (meets(set, 9) + meets(set, 18) + meets(set, 36) + meets(set, 64))
-#define zones(set) (meets(set, 73) + meets(set, 18) + meets(set, 36))
+#define machines(set) (meets(set, 9) + meets(set, 18) + meets(set, 4) + meets(set, 32))
+#define zones(set) (meets(set, 41) + meets(set, 18) + meets(set, 4))
 #define isMajority(set, all) (2 * count((set) & (all)) > count(all))
 #define upToThree(n) ((n) > 3 -> 3 : (n))
 
 byte voters = 7, learner, home = 7, target = 7, silent;
-byte targets, steps;
 bool zoneWasShared;
 hidden byte n, machinesShort, zonesShort, best;
 /* Of each node: 0 if it could be promoted, 1 if it is a stand-in, and 2 if it would crowd the voters. */
@@ -104,39 +99,68 @@ inline consider(kind, x, y) {
   nextVoters = (allowed && couldCommit(nextVoters) -> nextVoters : 0)
 }
 
-inline anyNode(x) { select (x : 0 .. 6) }
+hidden byte distance, distanceBefore;
+inline measure() {
+  rankLearners(voters);
+  distance = (learner & ~target -> 4 : 3);
+  for (n : 0 .. N - 1) { distance = (has(learner & target, n) -> rank[n] : distance) }
+  distance = distance + 5 * count(voters ^ target)
+}
+
+inline anyOf(nodes, x) {
+  if
+  :: has(nodes, 0) -> x = 0
+  :: has(nodes, 1) -> x = 1
+  :: has(nodes, 2) -> x = 2
+  :: has(nodes, 3) -> x = 3
+  :: has(nodes, 4) -> x = 4
+  :: has(nodes, 5) -> x = 5
+  fi
+}
+#define ALL 63
 
 active proctype group() {
-  byte what, a, b, c;
+  byte what, a, b;
   bool found;
   do
   :: atomic {
        if
-       :: targets < TARGETS -> anyNode(a); anyNode(b); anyNode(c);
+       :: anyOf(ALL, a); anyOf(ALL, b); anyOf(ALL, what);
             if
-            :: machines(only(a) | only(b) | only(c)) == 3 ->
-                 targets++; steps = 0; home = only(a) | only(b) | only(c); target = home;
+            :: a < b && machines(only(a) | only(b) | only(what)) == 3 ->
+                 home = only(a) | only(b) | only(what); target = home;
                  zoneWasShared = zoneWasShared || zones(home) < 3;
-                 anyNode(what);
+                 anyOf(ALL, what);
                  target = (machines(only(a) | only(b) | only(what)) == 3 -> only(a) | only(b) | only(what) : target)
             :: else
             fi
-       :: anyNode(a); silent = silent ^ only(a)
-       :: couldCommit(voters) -> select (what : 0 .. 3); anyNode(a); anyNode(b); skip;
+       :: if :: skip :: anyOf(voters | target, a); anyOf(target, b); silent = only(a) | only(b) :: anyOf(voters, a); silent = only(a) fi;
+            b = 0;
+            if
+            :: what = 0; anyOf(target, a)
+            :: (voters & ~target) -> what = 1; anyOf(voters & ~target, a); anyOf(target, b)
+            :: what = 2
+            :: what = 3; anyOf(target, a)
+            fi;
+            skip;
             d_step {
               consider(what, a, b);
-              if :: nextVoters != 0 -> voters = nextVoters; learner = nextLearner; steps++ :: else fi;
+              if
+              :: nextVoters != 0 && couldCommit(voters) ->
+                   measure(); distanceBefore = distance; voters = nextVoters; learner = nextLearner; measure();
+                   assert(distance < distanceBefore) /* SETTLES */
+              :: else
+              fi;
               assert(machines(voters) >= upToThree(count(voters))); /* MACHINES */
-              assert(zoneWasShared || zones(voters) >= upToThree(count(voters))); /* ZONES */
-              assert(steps <= MOST_STEPS) /* SETTLES */
+              assert(zoneWasShared || zones(voters) >= upToThree(count(voters))) /* ZONES */
             }
-       :: silent == 0 && target == home && (voters != home || learner != 0) ->
+       :: target == home && (voters != home || learner != 0) ->
             d_step {
               for (what : 0 .. 3) { for (a : 0 .. N - 1) { consider(what, a, 0); found = found || nextVoters != 0 } }
               assert(found) /* ARRIVES */
             }
        fi;
-       what = 0; a = 0; b = 0; c = 0; found = false; nextVoters = 0; nextLearner = 0
+       what = 0; a = 0; b = 0; found = false; nextVoters = 0; nextLearner = 0; silent = 0
      }
   od
 }
