@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | unchecked-start | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -38,6 +38,14 @@ start_gate() {
 old_folders() {
   model=old-folders
   check 1 "$@" -DEVERY_START_COUNTS
+  check 0 "$@"
+}
+
+unchecked_start() {
+  model=unchecked-start
+  for rule in NO_GIVING_WAY NO_PROOF NO_MAJORITY NO_GONE_BACK NO_REFUSAL WANT_SAME_TERM; do
+    check 1 "$@" "-D$rule"
+  done
   check 0 "$@"
 }
 
@@ -276,6 +284,7 @@ case "${1:-}" in
   start-gate) shift; start_gate "$@" ;;
   cold-start) shift; cold_start "$@" ;;
   old-folders) shift; old_folders "$@" ;;
+  unchecked-start) shift; unchecked_start "$@" ;;
   membership) shift; membership "$@" ;;
   stand-in) shift; stand_in "$@" ;;
   placement) shift; placement "$@" ;;
@@ -289,5 +298,5 @@ case "${1:-}" in
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
   way-back) shift; way_back "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; unchecked_start "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
 esac

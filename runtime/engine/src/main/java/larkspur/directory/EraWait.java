@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * shut out every node that has a later one. Meanwhile the node takes such a map from any peer, and the era then goes on from there.
  *
  * <p>The map is the latest if the {@link MapLease} has run out and shows no later one. Otherwise it is once every node that holds a replica
- * has been heard, unless the lease shows that there are nodes which the map doesn't know.
+ * has been heard, unless the lease shows that there are nodes which the map doesn't know. If it shows a later map that nobody has, the right disks may yet be
+ * mounted. The era then also waits until this node's shards have passed their own checks, or have been recovered.
  */
 final class EraWait implements Store.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(EraWait.class);
@@ -42,6 +43,7 @@ final class EraWait implements Store.Leader {
     private final MapLease.Reading lease;
     private final IntConsumer ask;
     private final BooleanSupplier needsNoProof;
+    private final BooleanSupplier haveShardsPassed;
     private final Supplier<Store.Leader> begin;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private Store.@Nullable Leader leader;
@@ -60,6 +62,7 @@ final class EraWait implements Store.Leader {
             MapLease lease,
             IntConsumer ask,
             BooleanSupplier needsNoProof,
+            BooleanSupplier haveShardsPassed,
             Supplier<Store.Leader> begin) {
         this.loop = self.loop();
         this.own = own;
@@ -67,6 +70,7 @@ final class EraWait implements Store.Leader {
         this.lease = lease.read(Math.max(stored.eraBegan(), extentOf(own).eraBegan()));
         this.ask = ask;
         this.needsNoProof = needsNoProof;
+        this.haveShardsPassed = haveShardsPassed;
         this.begin = begin;
         hear(self.node(), 0);
         loop.execute(this::step);
@@ -106,7 +110,16 @@ final class EraWait implements Store.Leader {
         }
         return furthest.version() > Math.max(stored.version(), own.version())
                 ? unheard("The providers know of a later map than these folders have")
+                        .or(this::uncheckedShards)
                 : Optional.empty();
+    }
+
+    private Optional<String> uncheckedShards() {
+        return haveShardsPassed.getAsBoolean()
+                ? Optional.empty()
+                : Optional.of(
+                        "The providers know of a later map than these folders have, so the directory starts only once this node's shards are open."
+                                + " Mount the right disks. Only if nothing newer exists, run `larkspur recover`.");
     }
 
     private Optional<String> unheard(String cause) {

@@ -39,13 +39,16 @@ final class Epochs {
         return epochIn(recordOf(log, store, node));
     }
 
-    /** The latest epoch in which the node is known to have passed its gate. A start that never did can have forgotten nothing. */
+    /** The latest epoch in which the node is known to have passed its gate and its check. A start that never did can have forgotten nothing. */
     long tookPartIn(int node) {
         return epochIn(partRecordOf(node));
     }
 
     void noteTakingPart(int node) {
-        long epoch = latest(node);
+        noteTakingPart(node, latest(node));
+    }
+
+    void noteTakingPart(int node, long epoch) {
         if (epoch > tookPartIn(node)) {
             partRecordOf(node).vote(countOf(epoch), (int) epoch);
         }

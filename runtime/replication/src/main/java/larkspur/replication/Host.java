@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
@@ -53,6 +54,12 @@ final class Host {
 
     /** See {@link Stores#noteRestored}. */
     boolean restored;
+
+    /** Every replica has {@linkplain Stores.Start#PASSED passed} since the node started, so its folder is the one to go on with. */
+    boolean hasPassed;
+
+    /** See {@link Stores#rebuildIfContradicted}. */
+    Predicate<GroupId> expendable = _ -> false;
 
     private final List<Worker> readers;
     private int lastReader;

@@ -6,6 +6,9 @@ import larkspur.platform.StorageFailure;
 import larkspur.replication.v1.LogPosition;
 import larkspur.storage.Draft;
 import larkspur.storage.Effect.Kind;
+import larkspur.storage.Key;
+import larkspur.storage.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a group's last write, which each write stores. The log can't give it, since the empty entries of later terms may
@@ -21,7 +24,14 @@ final class LastWriteRow {
     }
 
     static LogPosition read(Draft draft) {
-        ByteString row = draft.get(KEY);
+        return parse(draft.get(KEY));
+    }
+
+    static LogPosition inCheckpointOf(Rows rows) {
+        return parse(rows.database().get(Key.of(KEY)));
+    }
+
+    private static LogPosition parse(@Nullable ByteString row) {
         try {
             return row == null ? LogPosition.getDefaultInstance() : LogPosition.parseFrom(row);
         } catch (InvalidProtocolBufferException e) {

@@ -52,6 +52,7 @@ final class LeaderStore implements Store {
     private final Runnable requestEarlySeal;
     private final boolean coldStart;
     private final boolean birth;
+    private final UncheckedStart start;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
     /** Joins the leader's first write, since only that write makes the cold start count. */
@@ -80,6 +81,7 @@ final class LeaderStore implements Store {
     private long leftInPulseBytes;
     private boolean shortOfDisk;
     private Room room = Room.ROOM_ENOUGH;
+    private Standing standing = Standing.CHECKED;
     private boolean deposed;
 
     LeaderStore(
@@ -87,9 +89,11 @@ final class LeaderStore implements Store {
             Rows rows,
             Supplier<Worker> readers,
             StartGate gate,
+            UncheckedStart start,
             Runnable requestSeal,
             Runnable requestEarlySeal) {
         this.readers = readers;
+        this.start = start;
         this.consensus = consensus;
         this.rows = rows;
         this.draft = new Draft(rows);
@@ -242,6 +246,15 @@ final class LeaderStore implements Store {
     }
 
     @Override
+    public void setStanding(Standing now) {
+        standing = now;
+    }
+
+    boolean isChecked() {
+        return standing == Standing.CHECKED;
+    }
+
+    @Override
     public LogPosition lastWrite() {
         return lastWrite;
     }
@@ -297,7 +310,11 @@ final class LeaderStore implements Store {
         leader.sealing();
         if (writing) {
             writing = false;
-            LastWriteRow.write(draft, Positions.write(consensus.term(), lastIndex + 1));
+            LogPosition entry = Positions.write(consensus.term(), lastIndex + 1);
+            LastWriteRow.write(draft, entry);
+            if (!isChecked()) {
+                start.write(draft, entry, standing == Standing.REFUSED);
+            }
             if (unwritten != null) {
                 ColdStartRow.write(draft, unwritten);
                 unwritten = null;

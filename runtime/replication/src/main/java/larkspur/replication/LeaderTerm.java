@@ -262,6 +262,10 @@ final class LeaderTerm {
                 && !group.assignment().recordPlan()) {
             return Optional.empty();
         }
+        // The map would record the change, and the right disks could never reach it.
+        if (store != null && !store.isChecked()) {
+            return Optional.empty();
+        }
         return new MembershipChange(
                         group.self(), group.assignment(), followers::isSilent, gate::mayJoin, followers::isCaughtUp)
                 .next(now);

@@ -9,7 +9,8 @@ import larkspur.replication.v1.NodeEpoch;
  * Compares what a group's disks remember of each other. A disk that lacks an epoch in which a peer saw its node take part has gone back.
  * The {@link StartGate} makes up for one such disk. If a majority have gone back, they may have forgotten a commit together.
  *
- * <p>A node stores such an epoch before any peer can, so no crash makes a sound disk look old.
+ * <p>A node stores such an epoch before any peer can, so no crash makes a sound disk look old. And it stores none until all its groups have passed the check of
+ * their start, so a start on old folders does not either.
  */
 final class OldFolders {
     private record Account(List<NodeEpoch> tookPart, boolean isEmpty) {
@@ -41,6 +42,12 @@ final class OldFolders {
                                 .anyMatch(each -> old.contains(each.getKey()) && !each.getValue().isEmpty)
                 ? old
                 : List.of();
+    }
+
+    /** The latest epoch in which the witness has said that it saw the node take part. */
+    long latestPart(int witness, int node) {
+        Account account = accounts.get(witness);
+        return account == null ? Epochs.NONE : account.of(node);
     }
 
     private boolean hasGoneBack(int node) {

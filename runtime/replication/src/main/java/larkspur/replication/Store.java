@@ -93,6 +93,9 @@ public interface Store {
         return false;
     }
 
+    /** Says how the writes from now on stand. They are {@link Standing#CHECKED} until it is called. */
+    void setStanding(Standing standing);
+
     /** The last committed entry that holds a write, which a term's first entry and a change of members don't. Its index is 0 if there is none. */
     LogPosition lastWrite();
 
@@ -118,6 +121,18 @@ public interface Store {
 
     /** Whether this node's disk is so short that work which frees room should go before other work. */
     boolean isShortOfDisk();
+
+    /**
+     * Whether the group is known to go on from its latest data. Until it is, its members don't change, and its writes are undone if disks with later
+     * data turn up.
+     */
+    enum Standing {
+        CHECKED,
+        /** It has started cold, and has told nobody of what it has written since. */
+        UNCHECKED,
+        /** The same, and only an operator can change that. */
+        REFUSED
+    }
 
     /** Whoever works on a store while this node leads it. */
     interface Leader {

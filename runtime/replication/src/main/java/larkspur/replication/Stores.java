@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import larkspur.replication.v1.Endorsement;
 import larkspur.replication.v1.LogPosition;
@@ -82,6 +83,14 @@ public interface Stores {
     /** The last entry that this node's replica holds and knows to be committed. Its index is 0 if there is none, or no replica. */
     LogPosition committed(GroupId id);
 
+    Start lastStart(GroupId id);
+
+    /** Whether this node's replica may hold a checked write at this index or a later one. */
+    boolean hasWriteFrom(GroupId id, long index);
+
+    /** Says which replicas hold nothing that would be missed. One of those is rebuilt if its leader contradicts what it has committed. */
+    void rebuildIfContradicted(Predicate<GroupId> expendable);
+
     /** Begins to follow the log of a group that this node leads. It replaces any earlier tail, and must not be used after the term. */
     LogTail tail(GroupId id);
 
@@ -129,6 +138,14 @@ public interface Stores {
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);
+
+    /** How far a replica has got since it or its group last started. */
+    enum Start {
+        UNDER_WAY,
+        /** Its last write was made before the group had {@linkplain Store.Standing passed its check}. */
+        UNCHECKED,
+        PASSED
+    }
 
     /** Judges another node by its stamp. */
     interface Screen {

@@ -8,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
 import larkspur.replication.LogTail;
@@ -92,6 +93,21 @@ public abstract class TappedStores implements Stores {
     @Override
     public LogPosition committed(GroupId id) {
         return real.committed(id);
+    }
+
+    @Override
+    public Start lastStart(GroupId id) {
+        return real.lastStart(id);
+    }
+
+    @Override
+    public boolean hasWriteFrom(GroupId id, long index) {
+        return real.hasWriteFrom(id, index);
+    }
+
+    @Override
+    public void rebuildIfContradicted(Predicate<GroupId> expendable) {
+        real.rebuildIfContradicted(expendable);
     }
 
     @Override

@@ -109,6 +109,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public void setStanding(Standing standing) {
+        inner.setStanding(standing);
+    }
+
+    @Override
     public LogPosition lastWrite() {
         return inner.lastWrite();
     }

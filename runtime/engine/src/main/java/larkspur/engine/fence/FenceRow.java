@@ -121,6 +121,12 @@ final class FenceRow {
                 .build();
     }
 
+    /** Whether no region is known to have taken any fence of the group, which has then never served. */
+    static boolean isNew(StoredFence row) {
+        return row.getClaimsList().stream()
+                .allMatch(claim -> claim.getReplacesList().contains(NONE));
+    }
+
     static Optional<Position> upTo(StoredFence.Claim claim) {
         return claim.getUpTo().isEmpty() ? Optional.empty() : Optional.of(Position.parse(claim.getUpTo()));
     }

@@ -667,7 +667,16 @@ public final class GroupFence {
         store.whenCommitted(task);
     }
 
+    /** An operator's mark or recovery chooses the data as a check does. A new group has nothing to lose, and may have to move before it can be checked. */
+    private Store.Standing standing() {
+        if (row.getChecked() || FenceRow.isNew(row) || row.getRestored() || state == State.RECOVERING) {
+            return Store.Standing.CHECKED;
+        }
+        return state == State.CLOSED ? Store.Standing.REFUSED : Store.Standing.UNCHECKED;
+    }
+
     void changed() {
+        store.setStanding(standing());
         holdsAll = regions.stream().allMatch(RegionFence::isHeld) && siblings.fences() == SiblingState.Fences.INSTALLED;
         List.copyOf(listeners).forEach(Runnable::run);
         if (check != null) {
