@@ -18,10 +18,7 @@ public final class UnlistedChanges {
 
     static void noteIfUnlisted(Transaction tx) {
         StoredRecovery recovery = RecoveryRow.read(tx);
-        // An adapter that has lost calls can't list them, and nodes that were restored may have lost the same ones.
-        boolean bothMayHaveLost =
-                recovery.getDoubtsAll() && recovery.getBackupEnd().getEndMillis() != 0;
-        if (recovery.getReport().getFindings().getForgotLostOrders() || bothMayHaveLost) {
+        if (recovery.getReport().getFindings().getForgotLostOrders() || recovery.getBothMayLackCalls()) {
             Tables.CATALOG.set(
                     tx,
                     Tables.CATALOG.get(tx).toBuilder()

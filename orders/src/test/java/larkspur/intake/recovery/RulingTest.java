@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Effect;
+import larkspur.events.v1.Step;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.v1.RecoveryNote;
@@ -37,6 +38,20 @@ class RulingTest {
     void aCancellationsNoteOrOldMarkCancelsEvenABookedOrDeclinedOrder(String note) {
         assertThat(rule(Status.CONFIRMED, BOOKED + " " + note)).containsInstanceOf(Fact.Cancelled.class);
         assertThat(rule(Status.STUCK, "authorize:declined " + note)).containsInstanceOf(Fact.Cancelled.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"dispatch:dispatched", "refund:refunded"})
+    void aDispatchOrARefundConfirmsAnOrderWhoseCaptureIsLost(String proof) {
+        assertThat(rule(Status.PENDING, proof)).containsInstanceOf(Fact.Confirmed.class);
+    }
+
+    @Test
+    void aFirstCardsDeclineDoesNotRejectAnOrderWhoseHoldIsLost() {
+        OrderState held = new OrderState();
+        held.step = Step.SHIPPING;
+
+        assertThat(Ruling.endingOf(held, ledger("authorize:declined"))).isEmpty();
     }
 
     @Test

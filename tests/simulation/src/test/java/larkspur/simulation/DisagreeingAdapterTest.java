@@ -13,9 +13,11 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -72,6 +74,46 @@ class DisagreeingAdapterTest {
             assertThat(last(shop, "dispatch").getQuantitiesList())
                     .as("the lines from before the lost amendment")
                     .isEmpty();
+        });
+    }
+
+    @Test
+    void aRefundThatBothHaveLostIsFoundBeforeTheNext() {
+        unjudged(shop -> {
+            SeenOrder order = loseARefundOfHalf(shop);
+
+            assertThat(shop.refund(order, "second", 1500).getProblem()).isEqualTo("refund_too_large");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No list names a finished order whose calls the adapter has lost",
+            withExceptions = KnownFailure.class)
+    void aRefundThatBothHaveLostShowsAtOnce() {
+        unjudged(shop -> {
+            SeenOrder found = shop.read(loseARefundOfHalf(shop));
+
+            KnownFailure.of(() -> assertThat(found.getRefundsCount()).isOne());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No list names an order of which only the restored adapter had heard",
+            withExceptions = KnownFailure.class)
+    void theHoldOfAnOrderThatBothHaveLostIsReleased() {
+        unjudged(shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            waiting(shop, "stock");
+
+            shop.world.backups.restore(copy, () -> lose(shop, PAYMENT));
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            assertThat(shop.executed()).startsWith("authorize");
+            KnownFailure.of(() -> assertThat(shop.executed()).endsWith("void"));
         });
     }
 
@@ -184,6 +226,18 @@ class DisagreeingAdapterTest {
             script.accept(shop);
             return true;
         });
+    }
+
+    private static SeenOrder loseARefundOfHalf(Shop shop) {
+        SeenOrder order = waiting(shop);
+        shop.awaitRest();
+        Backups.Copy copy = shop.world.backups.take();
+        shop.awaitNodes();
+        shop.refund(order, "first", 1000);
+        shop.awaitRest();
+        shop.world.backups.restore(copy, () -> lose(shop, PAYMENT));
+        shop.awaitRecovery();
+        return order;
     }
 
     /** As after a restore of its database, the adapter has no fences, lists no calls, and leaves these out of look-ups. */

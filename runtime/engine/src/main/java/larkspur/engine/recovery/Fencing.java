@@ -130,7 +130,10 @@ final class Fencing {
 
     private void leaveOpen() {
         // A leader may have opened the shard and lost its term before it said so.
-        run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll().clearRestartsStreams());
+        run.changeRow(row -> row.clearUnfinishedSince()
+                .clearDoubtsAll()
+                .clearBothMayLackCalls()
+                .clearRestartsStreams());
         run.finish(
                 run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN,
                 ReservationReview.reason(run.store.fence(), ""));
@@ -441,11 +444,14 @@ final class Fencing {
                         .mapToInt(Fence::timeline)
                         .max()
                         .orElseThrow();
-        if (groups.stream().anyMatch(group -> group.getLostFence() || group.getUpgrading())
-                || hasMoved(surveys)
-                || surveys.stream().anyMatch(survey -> hasLostAFence(survey) || lacksACaller(survey))) {
+        boolean lostAFence = groups.stream().anyMatch(RecoveryReply::getLostFence)
+                || surveys.stream().anyMatch(survey -> hasLostAFence(survey) || lacksACaller(survey));
+        if (lostAFence || groups.stream().anyMatch(RecoveryReply::getUpgrading) || hasMoved(surveys)) {
             // Once the new fence stands, a run that starts over could no longer tell.
             run.changeRow(row -> row.setDoubtsAll(true));
+        }
+        if (lostAFence && !groups.stream().allMatch(RecoveryReply::getOpen)) {
+            run.changeRow(row -> row.setBothMayLackCalls(true));
         }
         if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
             run.changeRow(row -> row.setRestartsStreams(true).setDoubtsAll(true));

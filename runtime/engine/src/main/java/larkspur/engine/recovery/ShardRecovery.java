@@ -238,6 +238,7 @@ public final class ShardRecovery {
         openGroups(run, request, () -> {
             run.changeRow(row -> row.clearUnfinishedSince()
                     .clearDoubtsAll()
+                    .clearBothMayLackCalls()
                     .clearRestartsStreams()
                     .clearResumed()
                     .clearMissedARecovery()
