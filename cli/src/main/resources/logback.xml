@@ -34,6 +34,8 @@
   <logger name="io.microraft" level="${larkspur.raft.log.level:-ERROR}"/>
   <!-- The feed says once why it can't send. Kafka's client would say so at every attempt. -->
   <logger name="org.apache.kafka" level="${larkspur.kafka.log.level:-OFF}"/>
+  <!-- At DEBUG, Apache's client would log whole requests, with their keys. -->
+  <logger name="org.apache.hc" level="WARN"/>
   <!-- Netty would warn on a machine without a network card, though it only wants a number for its channels' names. -->
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="${larkspur.log.level:-INFO}">

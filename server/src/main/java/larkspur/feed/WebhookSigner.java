@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.EmptyWebhookSecretException;
 import com.standardwebhooks.exceptions.WebhookSigningException;
-import java.net.http.HttpRequest;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import larkspur.platform.Seal;
@@ -28,8 +28,8 @@ public final class WebhookSigner {
         signers = Stream.of(secrets.split(",", -1)).map(WebhookSigner::signerOf).toList();
     }
 
-    /** A batch that is sent again keeps its id. */
-    void sign(HttpRequest.Builder request, byte[] body, Instant now) {
+    /** The headers that sign it. A batch that is sent again keeps its id. */
+    Map<String, String> sign(byte[] body, Instant now) {
         String id = "msg_" + HexFormat.of().formatHex(Seal.sha256(body), 0, ID_BYTES);
         String payload = new String(body, UTF_8);
         StringJoiner signatures = new StringJoiner(" ");
@@ -40,9 +40,13 @@ public final class WebhookSigner {
         } catch (WebhookSigningException e) {
             throw new IllegalStateException(e);
         }
-        request.header("webhook-id", id)
-                .header("webhook-timestamp", Long.toString(now.getEpochSecond()))
-                .header("webhook-signature", signatures.toString());
+        return Map.of(
+                "webhook-id",
+                id,
+                "webhook-timestamp",
+                Long.toString(now.getEpochSecond()),
+                "webhook-signature",
+                signatures.toString());
     }
 
     private static Webhook signerOf(String secret) {

@@ -5,39 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
+import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.outbound.Poster;
 import larkspur.platform.Seal;
 import larkspur.transport.Trust;
-import larkspur.transport.Urls;
 
 /**
- * An HTTP receiver, which gets each page of events as one signed batch of CloudEvents. Each send has a virtual thread, so a slow receiver
+ * An HTTP receiver, which gets each page of events in signed batches of CloudEvents. Each send has a virtual thread, so a slow receiver
  * holds up nothing but its shard's next page. No part of a receiver's answer is kept or shown, except its status and Retry-After.
  */
 public final class WebhookSink implements Sink {
     private static final String CONTENT_TYPE = "application/cloudevents-batch+json; charset=UTF-8";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
     private static final Duration LONGEST_RETRY_AFTER = Duration.ofMinutes(5);
 
@@ -49,15 +44,23 @@ public final class WebhookSink implements Sink {
         boolean isSuccess() {
             return status / 100 == 2;
         }
+
+        boolean mayBeForItsSize() {
+            return status == 0 || status == 408 || status / 100 == 5;
+        }
     }
 
-    private final URI url;
     private final Destination destination;
     private final WebhookSigner signer;
-    private final HttpClient client;
-    private final Duration timeout;
+    private final Poster poster;
     /** When the present run of failures began, or 0. */
     private final AtomicLong failingSinceNanos = new AtomicLong();
+
+    /**
+     * The most events in a batch. A batch may fail for its size alone, by a time-out or by filling the receiver's memory, and batches are
+     * largest just when a receiver has come back. So a failure halves this, and each success adds an eighth.
+     */
+    private final AtomicInteger mostEvents = new AtomicInteger(FeedOutbox.MOST_EVENTS);
 
     private volatile boolean hasAnswered;
 
@@ -66,17 +69,10 @@ public final class WebhookSink implements Sink {
     }
 
     WebhookSink(FeedSettings settings, Trust trust, Duration timeout) {
-        this.url = Urls.forJdk(URI.create(settings.brokers()));
         this.destination = Destination.ofWebhook(
                 HexFormat.of().formatHex(Seal.sha256(settings.brokers().getBytes(UTF_8)), 0, Long.BYTES));
         this.signer = new WebhookSigner(settings.secrets());
-        this.timeout = timeout;
-        this.client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NEVER)
-                .connectTimeout(CONNECT_TIMEOUT)
-                .sslContext(trust.jdkContext())
-                .build();
+        this.poster = new Poster(URI.create(settings.brokers()), trust, timeout);
     }
 
     /** Posts an empty batch, until the receiver has taken one. */
@@ -109,7 +105,7 @@ public final class WebhookSink implements Sink {
 
     @Override
     public void close() {
-        client.shutdownNow();
+        poster.close();
     }
 
     /** A batch whose content is refused is halved until the events at fault are found, so that only their orders wait. */
@@ -126,13 +122,24 @@ public final class WebhookSink implements Sink {
                 unsent.addAll(batch);
                 continue;
             }
+            int most = mostEvents.get();
+            if (batch.size() > most) {
+                batches.push(batch.subList(most, batch.size()));
+                batches.push(batch.subList(0, most));
+                continue;
+            }
             Answer answer = post(batch);
             if (answer.isSuccess()) {
+                failingSinceNanos.set(0);
+                mostEvents.updateAndGet(size -> Math.min(size + Math.ceilDiv(size, 8), FeedOutbox.MOST_EVENTS));
                 continue;
             }
             last = answer;
             if (!REFUSALS_OF_CONTENT.contains(answer.status)) {
                 unsent.addAll(batch);
+                if (answer.mayBeForItsSize()) {
+                    mostEvents.accumulateAndGet(Math.ceilDiv(batch.size(), 2), Math::min);
+                }
             } else if (batch.size() == 1) {
                 refused.addAll(batch);
                 held.add(batch.getFirst().getOrder());
@@ -158,43 +165,22 @@ public final class WebhookSink implements Sink {
     }
 
     private Answer post(List<FeedEvent> events) {
-        CompletableFuture<HttpResponse<Void>> pending = new CompletableFuture<>();
         try {
             byte[] body = batchOf(events);
-            HttpRequest.Builder request = HttpRequest.newBuilder(url)
-                    .header("content-type", CONTENT_TYPE)
-                    .header("user-agent", "Larkspur")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-            signer.sign(request, body, Instant.now());
-            pending = client.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
-            return answerOf(pending.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
-        } catch (TimeoutException _) {
-            pending.cancel(true);
-            return new Answer(0, "the receiver did not answer in " + timeout.toSeconds() + " s", Duration.ZERO);
-        } catch (ExecutionException e) {
-            // The message of a protocol's error would quote whatever the other end has sent.
-            Throwable cause = e.getCause();
-            String detail = cause instanceof SSLException
-                    ? cause.getMessage()
-                    : cause == null ? "" : cause.getClass().getSimpleName();
-            return new Answer(
-                    0, "the receiver at " + url.getAuthority() + " can't be reached: " + detail, Duration.ZERO);
-        } catch (InterruptedException | RuntimeException e) {
+            Map<String, String> headers = new HashMap<>(signer.sign(body, Instant.now()));
+            headers.put("content-type", CONTENT_TYPE);
+            return switch (poster.post(headers, body)) {
+                case Poster.Answered(int status, Duration retryAfter, var _) ->
+                    new Answer(
+                            status,
+                            "the receiver answered " + status
+                                    + (status / 100 == 3 ? ", and redirects are not followed" : ""),
+                            retryAfter.compareTo(LONGEST_RETRY_AFTER) < 0 ? retryAfter : LONGEST_RETRY_AFTER);
+                case Poster.Unanswered(String cause) -> new Answer(0, "the receiver " + cause, Duration.ZERO);
+            };
+        } catch (RuntimeException e) {
             return new Answer(0, "the batch was not sent: " + e, Duration.ZERO);
         }
-    }
-
-    private static Answer answerOf(HttpResponse<Void> response) {
-        int status = response.statusCode();
-        long seconds = response.headers()
-                .firstValue("retry-after")
-                .filter(text -> text.matches("\\d{1,9}"))
-                .map(Long::parseLong)
-                .orElse(0L);
-        return new Answer(
-                status,
-                "the receiver answered " + status + (status / 100 == 3 ? ", and redirects are not followed" : ""),
-                Duration.ofSeconds(Math.min(seconds, LONGEST_RETRY_AFTER.toSeconds())));
     }
 
     private static byte[] batchOf(List<FeedEvent> events) {

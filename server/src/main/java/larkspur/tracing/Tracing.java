@@ -8,11 +8,9 @@ import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
-import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,6 @@ import java.util.concurrent.atomic.LongAdder;
 import larkspur.platform.Releases;
 import larkspur.spi.TraceContext;
 import larkspur.transport.Trust;
-import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,18 +100,13 @@ public final class Tracing {
     }
 
     private SdkTracerProvider open(Collector to) {
-        OtlpHttpSpanExporter exporter = OtlpHttpSpanExporter.builder()
-                .setEndpoint(Urls.forJdk(URI.create(to.url())).toString())
-                .setHeaders(to::headersByName)
-                .setSslContext(trust.jdkContext(), trust.manager())
-                .build();
         return SdkTracerProvider.builder()
                 .addResource(Resource.builder()
                         .put("service.name", "larkspur")
                         .put("service.version", Releases.CURRENT.getName())
                         .put("service.instance.id", "node-" + node)
                         .build())
-                .addSpanProcessor(BatchSpanProcessor.builder(new WatchedExporter(exporter, sent, failed))
+                .addSpanProcessor(BatchSpanProcessor.builder(new OtlpExporter(to, trust, sent, failed))
                         .setMaxQueueSize(MOST_QUEUED)
                         .setScheduleDelay(BETWEEN_BATCHES)
                         .build())

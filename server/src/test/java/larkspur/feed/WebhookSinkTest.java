@@ -1,9 +1,16 @@
 package larkspur.feed;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -104,6 +111,66 @@ class WebhookSinkTest {
 
         assertThat(send(Receiver.SECRET).unsent()).isEqualTo(PAGE.subList(3, 12));
         assertThat(receiver.events).hasSize(3);
+    }
+
+    /** A gateway gives up on a batch that takes too long. */
+    @Test
+    void aBatchThatFailsForItsSizeGetsSmallerAndNoEventIsSetAside() {
+        receiver.rule = (body, _) -> body.length() > 1000 ? 504 : 204;
+        Sink sink = new WebhookSink(new FeedSettings(receiver.url(), "", "", Receiver.SECRET), Trust.SYSTEM);
+        List<FeedEvent> left = PAGE;
+
+        for (int tries = 0; tries < 12 && !left.isEmpty(); tries++) {
+            CompletableFuture<Sink.Outcome> outcome = new CompletableFuture<>();
+            sink.send("", left, outcome::complete);
+            assertThat(outcome.join().refused()).isEmpty();
+            left = outcome.join().unsent();
+        }
+        sink.close();
+
+        assertThat(receiver.events)
+                .extracting(event -> event.path("ordersequence").asInt())
+                .hasSize(12)
+                .isSorted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "204 No Content\r\nContent-Length: 4\r\n\r\n",
+                "204 No Content\r\nTransfer-Encoding: chunked\r\n\r\n",
+                "200 OK\r\nContent-Length: 4\r\n\r\nOK"
+            })
+    void aStatusCountsWhateverFollowsIt(String answer) throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Thread.ofVirtual().start(() -> {
+                try (Socket caller = server.accept()) {
+                    caller.getOutputStream().write(("HTTP/1.1 " + answer).getBytes(US_ASCII));
+                    caller.shutdownOutput();
+                    caller.getInputStream().readAllBytes();
+                } catch (IOException _) {
+                    // The caller has dropped the connection.
+                }
+            });
+
+            assertThat(send("http://127.0.0.1:" + server.getLocalPort(), Receiver.SECRET, Duration.ofSeconds(30))
+                            .unsent())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aRetryAfterMayBeADate() {
+        receiver.rule = (_, exchange) -> {
+            exchange.getResponseHeaders()
+                    .add(
+                            "retry-after",
+                            RFC_1123_DATE_TIME.format(
+                                    Instant.now().plusSeconds(200).atZone(ZoneOffset.UTC)));
+            return 429;
+        };
+
+        assertThat(send(Receiver.SECRET).pause()).isBetween(Duration.ofSeconds(150), Duration.ofSeconds(202));
     }
 
     @Test

@@ -24,7 +24,7 @@ import larkspur.spi.Transaction;
 public final class FeedOutbox {
 
     /** A page is read between two customers' requests, and is the most that a change of leader repeats. */
-    static final int MOST_EVENTS = 512;
+    public static final int MOST_EVENTS = 512;
 
     static final int MOST_BYTES = 256 << 10;
 
