@@ -80,6 +80,11 @@ export async function until(condition) {
   }
 }
 
+/** Waits for as long as a control that is new takes no press. */
+export function ready(control) {
+  return control.evaluate((element) => Promise.all(element.getAnimations().map((each) => each.finished)));
+}
+
 /** Reaches a control by the Tab key alone. */
 export async function tabTo(page, control) {
   await control.waitFor();
@@ -87,6 +92,7 @@ export async function tabTo(page, control) {
     assert.ok(presses < 40, `Tab never reaches ${control}`);
     await page.keyboard.press("Tab");
   }
+  await ready(control);
 }
 
 export async function press(page, control) {
@@ -94,13 +100,27 @@ export async function press(page, control) {
   await page.keyboard.press("Enter");
 }
 
-/** Clicks where a control is after a change. Its animations' clock stands still meanwhile, so no machine is too slow for that. */
-export async function clickJustAfter(page, control, change) {
+/** The clock of the page's animations stands still meanwhile, so no machine is too slow for what must come at once. */
+export async function atOnce(page, steps) {
   const devtools = await page.context().newCDPSession(page);
   await devtools.send("Animation.setPlaybackRate", { playbackRate: 0 });
-  await change();
-  await control.click({ force: true });
+  await steps();
   await devtools.send("Animation.setPlaybackRate", { playbackRate: 1 });
+}
+
+/** Clicks where a control is after a change. */
+export function clickJustAfter(page, control, change) {
+  return atOnce(page, async () => {
+    await change();
+    await control.click({ force: true });
+  });
+}
+
+/** Has the page's requests for changes added to the list that this returns. */
+export function watchChanges(page) {
+  const sent = [];
+  page.on("request", (request) => request.method() === "POST" && sent.push(request.url()));
+  return sent;
 }
 
 /** Fails if the page is wider than the screen or breaks a rule of accessibility, and leaves a screenshot in target/. */

@@ -109,13 +109,18 @@ export class Cluster {
     }
   }
 
-  async addShipment({ customer, id }, shipment) {
+  /** Changes an order as its storefront, at a path such as "refunds". */
+  change({ customer, id }, path, body) {
     const headers = { authorization: `Bearer ${this.file.storefront_key}`, "idempotency-key": randomUUID() };
-    const response = await fetch(`${this.url(1)}/v1/customers/${customer}/orders/${id}/shipments`, {
+    return fetch(`${this.url(1)}/v1/customers/${customer}/orders/${id}/${path}`, {
       method: "POST",
       headers: { ...headers, "content-type": "application/json" },
-      body: JSON.stringify(shipment),
+      body: JSON.stringify(body),
     });
+  }
+
+  async addShipment(order, shipment) {
+    const response = await this.change(order, "shipments", shipment);
     assert.equal(response.status, 202, await response.text());
   }
 

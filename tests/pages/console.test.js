@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import {
+  atOnce,
   Browser,
   button,
   clickJustAfter,
@@ -11,9 +12,11 @@ import {
   openConsole,
   PHONE,
   press,
+  ready,
   sees,
   showing,
   until,
+  watchChanges,
 } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
@@ -372,22 +375,28 @@ test("a refund of all is for the amount shown, though an earlier one has failed 
 
 test("a dialog's answer takes no click as it appears", async () => {
   const { page, refunds } = await openOrder("hasty");
-  const sent = [];
-  page.on("request", (request) => request.method() === "POST" && sent.push(request.url()));
+  const sent = watchChanges(page);
 
-  await clickJustAfter(page, button(page, "Refund order"), () => button(page, "Refund…").click());
+  await ready(button(page, "Refund…"));
+  await clickJustAfter(page, button(page, "Refund order"), () => button(page, "Refund…").press("Enter"));
   await page.waitForResponse("**/v1/cluster");
 
   assert.deepEqual([sent, await refunds()], [[], []]);
 });
 
-test("Enter sends a refund's amount only if one was typed, which may begin with its point", async () => {
+test("Enter in a refund's amount, which may begin with its point, only leads to a button that names it", async () => {
   const { page, refunds } = await openOrder("typing");
+  const sent = watchChanges(page);
   await button(page, "Refund…").click();
-  await page.getByLabel("Amount in USD").press("Enter");
   await page.getByLabel("Amount in USD").fill(".5");
-  await page.keyboard.press("Enter");
+  await atOnce(page, async () => {
+    await page.keyboard.press("Enter");
+    await page.keyboard.press("Enter");
+  });
+  await page.waitForResponse("**/v1/cluster");
+  assert.deepEqual(sent, []);
 
+  await press(page, button(page, "Refund order · $0.50"));
   await sees(page, "$0.50 has been refunded");
   assert.equal((await refunds()).length, 1);
 });

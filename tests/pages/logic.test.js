@@ -118,11 +118,11 @@ test("a charge that failed is followed, since a replay can still make it", () =>
   assert.ok(mayChange({ ...ORDER, status: "confirmed", charge: "failed" }));
 });
 
-test("a refund that failed is told, unless a later one was made", () => {
-  const words = (...statuses) =>
-    aboutMoney({ ...ORDER, charge: "charged", refunds: statuses.map((status) => ({ status, amount: 1000 })) });
-  assert.match(words("failed"), /could not be made/);
-  assert.doesNotMatch(words("failed", "refunded"), /could not be made/);
+test("a refund that failed is told for as long as it is owed", () => {
+  const words = (owed_refunds) =>
+    aboutMoney({ ...ORDER, charge: "charged", refunds: [{ status: "failed", amount: 1000 }], owed_refunds });
+  assert.match(words([{ amount: 1000 }]), /could not be made/);
+  assert.doesNotMatch(words(undefined), /could not be made/);
 });
 
 test("a waiting order doesn't claim that its step is under way, or tell the wait's name", () => {

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Browser, button, clickJustAfter, inspect, PHONE, sees, showing, tabTo, until } from "./browser.js";
+import { Browser, button, clickJustAfter, inspect, PHONE, press, sees, showing, tabTo, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const UNDECIDED = "We can't tell yet whether your order was placed";
@@ -218,7 +218,7 @@ test("the page does not move under a finger that is on its way to a new order", 
 test("a name of spaces gets a plain refusal, which a reload does not turn into doubt", async () => {
   const { shop } = await openShop();
   await shop.getByLabel("Name").fill("   ");
-  await shop.keyboard.press("Enter");
+  await press(shop, button(shop, "Place order"));
   await sees(shop, "Please give a name for the delivery. Your order was not placed.");
   assert.equal(await shop.evaluate(() => document.activeElement.id), "place");
   await shop.reload();
@@ -509,11 +509,13 @@ test("a shopper takes what is in stock, and pays only for that", async (context)
   const { shop, orders } = await openShop();
   await button(shop, "One more: Stoneware mug").click();
   await place(shop);
-  await sees(listOf(shop), "BLUE-TEAPOT is sold out. We have set the rest aside");
+  await sees(listOf(shop), "BLUE-TEAPOT is sold out. We have set the rest aside for you, which comes to $12.50.");
   await inspect(shop, "shop-shortage");
   assert.deepEqual(await cluster.payments((await orders())[0].id), ["authorize"]);
 
   await button(listOf(shop), "Send me the rest").click();
+  await sees(listOf(shop), "Pay $12.50 for the rest, instead of $46.50 for all?");
+  await button(listOf(shop), "Yes, send it").click();
   await sees(listOf(shop), "You were charged $12.50");
   await listOf(shop).getByText("Details and history").click();
   await sees(listOf(shop), "It was placed for $46.50");

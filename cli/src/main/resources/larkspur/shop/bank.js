@@ -14,8 +14,11 @@ const FORMS = {
   },
 };
 
-/** What the shopper answers to a payment's need, or "" if they close the form. */
-export function askShopper(need) {
+/** What the shopper answers to a payment's need, or "" if they close the form or one is open already. */
+export async function askShopper(need) {
+  if (document.querySelector("dialog")) {
+    return "";
+  }
   const { title, question, answers } = FORMS[need];
   const dialog = document.body.appendChild(document.createElement("dialog"));
   dialog.ariaLabel = title;

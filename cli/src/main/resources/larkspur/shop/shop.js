@@ -169,7 +169,7 @@ function product({ sku, name, price }) {
     const next = quantity + by;
     const allowed = next >= 0 && next <= MOST;
     const set = () => change({ quantities: { ...checkout.now.quantities, [sku]: next } });
-    return html`<button type="button" aria-label="${words} ${name}" aria-disabled=${!allowed} @click=${() => allowed && set()}>${sign}</button>`;
+    return html`<button type="button" class="harmless" aria-label="${words} ${name}" aria-disabled=${!allowed} @click=${() => allowed && set()}>${sign}</button>`;
   };
   return html`<li>
     <svg viewBox="0 0 120 80" aria-hidden="true"><use href="/assets/goods.svg#${sku}"></use></svg>
@@ -200,7 +200,7 @@ function checkoutForm() {
     </div>
     </fieldset>
     <div class="row">
-      <button id="place" class="filled busy decisive" aria-disabled=${placing || placed || total === 0}>Place order${total > 0 ? ` · ${money(total, "USD")}` : ""}</button>
+      <button id="place" class="filled busy" aria-disabled=${placing || placed || total === 0}>Place order${total > 0 ? ` · ${money(total, "USD")}` : ""}</button>
       ${placed ? html`<button type="button" @click=${startNewOrder}>Start a new order</button>` : ""}
       <span class="toned ${tone}" role="status">${text}</span>
     </div>

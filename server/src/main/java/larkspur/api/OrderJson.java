@@ -8,6 +8,7 @@ import static larkspur.intake.orders.HistoryEntries.timeOf;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.events.BasketJson;
@@ -18,6 +19,7 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Refund;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
+import larkspur.intake.changes.OwedRefunds;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.orders.Baskets;
 import larkspur.intake.v1.Charge;
@@ -63,6 +65,9 @@ final class OrderJson {
     private static final byte[] NO_REFUNDS = fragment(",'amount_refunded':0,'refunds':[]");
     private static final byte[] AMOUNT_REFUNDED = fragment(",'amount_refunded':");
     private static final byte[] REFUNDS = fragment(",'refunds':[");
+    private static final byte[] OWED_REFUNDS = fragment(",'owed_refunds':[");
+    private static final byte[] NEXT_OWED = fragment("},");
+    private static final byte[] END_OF_OWED = fragment("}]");
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final Words<Refund.Status> REFUND_STATUS = new Words<>(Refund.Status.class, ",'status':");
     private static final byte[] REQUESTED_AT = fragment(",'requested_at':");
@@ -192,6 +197,7 @@ final class OrderJson {
         basket.address();
         shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
+        owed(order.getRefundsList(), order.getTotal());
         if (order.getWaitsCount() > 0) {
             waits(order.getWaitsList());
         }
@@ -299,6 +305,18 @@ final class OrderJson {
             refund(refunds.get(i));
         }
         json.raw(']');
+    }
+
+    private void owed(List<Refund> refunds, long total) {
+        Map<String, Long> owed = refunds.isEmpty() ? Map.of() : OwedRefunds.of(refunds, total);
+        byte[] opening = OWED_REFUNDS;
+        for (Map.Entry<String, Long> debt : owed.entrySet()) {
+            json.raw(opening).raw(ID).string(debt.getKey()).raw(AMOUNT).number(debt.getValue());
+            opening = NEXT_OWED;
+        }
+        if (!owed.isEmpty()) {
+            json.raw(END_OF_OWED);
+        }
     }
 
     private void refund(Refund refund) {

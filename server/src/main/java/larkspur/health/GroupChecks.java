@@ -80,7 +80,7 @@ public final class GroupChecks {
                             Alarm.REFUND_FAILED,
                             "The payment provider has lately turned down or sent back {count refund}.")
                     .setCount(reading.getRecentlyFailedRefunds())
-                    .setDetail("Those customers have not been paid. The console lists them under Refunds.");
+                    .setDetail("The console lists under Refunds those that have not been made again since.");
         }
     }
 

@@ -35,7 +35,7 @@ public final class Pages implements HttpHandler {
                     "console/open-waits.js",
                     "console/refunds.js",
                     "console/refund-outcome.js")
-            .assets("larkspur/pages", "console/refund-key.js", "console/name-uuid.js")
+            .assets("larkspur/pages", "console/order-refunds.js", "console/refund-key.js", "console/name-uuid.js")
             .assets(
                     "larkspur/pages",
                     "console/latency.js",

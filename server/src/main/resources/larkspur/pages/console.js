@@ -176,7 +176,7 @@ function signInPage() {
       <h1>Sign in to the console</h1>
       <label class="field"><span>Operator's key, or your token</span><input name="key" type="password" autocomplete="current-password" required autofocus></label>
       <div role="alert">${state.signInTrouble && notice("bad", state.signInTrouble)}</div>
-      <button class="filled busy">Sign in</button>
+      <button class="filled busy harmless">Sign in</button>
       <p class="quiet small">After <code>larkspur up</code>, it is <code>operator_key</code> in that folder's <code>cluster.json</code>.
         It is kept only in this tab.</p>
     </form>

@@ -2,7 +2,17 @@
 import { label, moment, money } from "./format.js";
 import { now } from "./http.js";
 import { html } from "./lit-html.js";
-import { aboutMoney, aboutMoneyThen, isFinal, outcome, outlook, standing, stepsDone } from "./wording.js";
+import {
+  aboutMoney,
+  aboutMoneyThen,
+  isFinal,
+  outcome,
+  outlook,
+  owedSum,
+  standing,
+  stepsDone,
+  unitsRefunded,
+} from "./wording.js";
 
 export function steps(order) {
   const done = stepsDone(order);
@@ -40,12 +50,18 @@ export function timeline(order, describe = outcome) {
   </ol>`;
 }
 
-function refunds({ refunds = [], currency }) {
+/** The failed ones share a row, since several may be tries of one refund. */
+function refunds(order) {
   const words = { pending: "On its way", refunded: "Refunded", failed: "Could not be refunded" };
-  const rows = refunds.map(
-    ({ status, amount }) =>
-      html`<div class="row spread"><span>${words[status]}</span><span>${money(amount, currency)}</span></div>`,
-  );
+  const rows = [
+    ...(order.refunds ?? []).filter(({ status }) => status !== "failed"),
+    { status: "failed", amount: owedSum(order) },
+  ]
+    .filter(({ amount }) => amount > 0)
+    .map(
+      ({ status, amount }) =>
+        html`<div class="row spread"><span>${words[status]}</span><span>${money(amount, order.currency)}</span></div>`,
+    );
   return rows.length > 0 ? html`<dt>Refunds</dt><dd>${rows}</dd>` : "";
 }
 
@@ -65,6 +81,11 @@ function shortage({ short = [] }, line) {
     : "";
 }
 
+function refunded(order, line) {
+  const units = unitsRefunded(order, line);
+  return units > 0 ? html` <span class="badge plain">${units} refunded</span>` : "";
+}
+
 export function receipt(order) {
   const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
@@ -72,7 +93,7 @@ export function receipt(order) {
     html`<div class="row spread"><span>${what}</span><span>${money(amount, order.currency)}</span></div>`;
   const lines = order.lines.map((line, index) =>
     row(
-      html`${line.quantity > 0 ? `${line.quantity} ×` : "Dropped:"} <bdi>${line.sku}</bdi>${shortage(order, index)}`,
+      html`${line.quantity > 0 ? `${line.quantity} ×` : "Dropped:"} <bdi>${line.sku}</bdi>${shortage(order, index)}${refunded(order, index)}`,
       line.quantity * line.unit_price,
     ),
   );
@@ -81,7 +102,7 @@ export function receipt(order) {
   );
   return html`<dl class="facts">
     <dt>Items</dt>
-    <dd>${lines.length ? lines : "No longer on record"}${adjustments}${adjustments && row("Total", order.total)}</dd>
+    <dd>${lines.length ? lines : "No longer on record"}${adjustments}${row("Total", order.total)}</dd>
     ${"original_total" in order ? html`<dt>Changed</dt><dd>It was placed for ${money(order.original_total, order.currency)}</dd>` : ""}
     ${refunds(order)}
     <dt>Ship to</dt>

@@ -5,7 +5,7 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { awaits, isFinal, isShortage, mayChange, openWait, standing } from "./wording.js";
+import { awaits, isFinal, isShortage, mayChange, openWait, priceOfRest, standing } from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -20,9 +20,28 @@ const POLL_EVERY_MS = 2000;
 /** A round of reads is overdue by then, as when the node is frozen or the tab has been out of view. */
 const STALE_AFTER_MS = 1.5 * LIST_EVERY_MS;
 
+const totalOf = (order) => money(order.total, order.currency);
+
 const OFFERS = {
-  cancel: { button: "Cancel order", question: (total) => `Cancel this order of ${total}?` },
-  refund: { button: "Get a refund", question: (total) => `Refund all ${total} to your card?` },
+  accept: {
+    button: "Send me the rest",
+    question: (order) =>
+      `Pay ${money(priceOfRest(order), order.currency)} for the rest, instead of ${totalOf(order)} for all?`,
+    yes: "Yes, send it",
+    tone: "busy",
+  },
+  cancel: {
+    button: "Cancel order",
+    question: (order) => `Cancel this order of ${totalOf(order)}?`,
+    yes: "Yes, cancel it",
+    tone: "bad",
+  },
+  refund: {
+    button: "Get a refund",
+    question: (order) => `Refund all ${totalOf(order)} to your card?`,
+    yes: "Yes, refund it",
+    tone: "bad",
+  },
 };
 
 const token = tabSecret("larkspur.token");
@@ -80,13 +99,14 @@ function askingShop(order) {
   const offers = (ask) => account.offered.includes(ask);
   const cancellable = offers("cancel") && !isFinal(order) && !awaits(order, "cancellation");
   const refundable = offers("refund") && order.charge === "charged" && order.refunds.length === 0;
+  const acceptable = offers("accept") && isShortage(openWait(order)) && priceOfRest(order) !== null;
   // Once the order shows the change, the shop's doubt about it is out of date.
   const shown = order.status === "cancelled" || awaits(order, "cancellation") || order.refunds.length > 0;
   const tooLate = order.status === "confirmed" && account.asking?.ask === "cancel" && account.asking.id === order.id;
   const said =
     !shown &&
     (tooLate ? "It is too late to cancel: the order was confirmed meanwhile." : account.shopSaid.get(order.id));
-  return html`${offers("pay") && !shown ? paying(order) : ""}${offers("accept") && !shown && isShortage(openWait(order)) ? accepting(order) : ""}${cancellable ? offer("cancel", order) : ""}
+  return html`${offers("pay") && !shown ? paying(order) : ""}${acceptable && !shown ? offer("accept", order) : ""}${cancellable ? offer("cancel", order) : ""}
     ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
 }
 
@@ -97,11 +117,6 @@ function paying(order) {
   return needs
     ? html`<div><button class="filled busy" @click=${() => askShop(needs, order)}>${words}</button></div>`
     : "";
-}
-
-/** The shop prices what is left, so the page names no amount. */
-function accepting(order) {
-  return html`<div><button class="filled busy decisive" @click=${() => askShop("accept", order)}>Send me the rest</button></div>`;
 }
 
 /** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */
@@ -118,10 +133,10 @@ function offer(ask, order) {
       askShop(ask, order);
     }
   };
-  const question = html`<p>${OFFERS[ask].question(money(order.total, order.currency))} This can't be undone.</p>
+  const question = html`<p>${OFFERS[ask].question(order)} This can't be undone.</p>
     <div class="row">
       <button @click=${(event) => answer(event, false)}>No, go back</button>
-      <button class="filled bad decisive" @click=${(event) => answer(event, true)}>Yes, ${ask} it</button>
+      <button class="filled ${OFFERS[ask].tone}" @click=${(event) => answer(event, true)}>${OFFERS[ask].yes}</button>
     </div>`;
   return html`<div><button aria-expanded=${open} @click=${() => show(order.id)}>${OFFERS[ask].button}</button></div>
     ${open ? question : ""}`;

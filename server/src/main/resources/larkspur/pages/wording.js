@@ -71,6 +71,24 @@ export function refundSum({ refunds = [] }, status) {
   return refunds.filter((refund) => refund.status === status).reduce((sum, refund) => sum + refund.amount, 0);
 }
 
+/** What the failed refunds still owe, now that later ones have been made. */
+export function owedSum({ owed_refunds = [] }) {
+  return owed_refunds.reduce((sum, refund) => sum + refund.amount, 0);
+}
+
+/** Those of a pending refund count, as they do in the cluster. */
+export function unitsRefunded({ refunds = [] }, line) {
+  return refunds
+    .flatMap((refund) => (refund.status === "failed" ? [] : (refund.lines ?? [])))
+    .reduce((sum, units) => sum + (units.line === line ? units.quantity : 0), 0);
+}
+
+/** The price of what is in stock, or null if the order has adjustments, which only its shop can work out anew. */
+export function priceOfRest({ lines, short = [], adjustments = [] }) {
+  const unitsOf = (line) => short.find((each) => each.line === line)?.available ?? lines[line].quantity;
+  return adjustments.length > 0 ? null : lines.reduce((sum, each, line) => sum + unitsOf(line) * each.unit_price, 0);
+}
+
 export function isShortage(wait) {
   return wait?.name === "shortage";
 }
@@ -102,11 +120,13 @@ function standingIn({ needs, decline_code }) {
   }
 }
 
-function aboutShortage({ short, lines }) {
+function aboutShortage(order) {
+  const { short, lines, currency } = order;
+  const price = priceOfRest(order);
   const lacking = short.map(
     ({ line, available }) => `${lines[line].sku} ${available ? `has only ${available} left` : "is sold out"}`,
   );
-  return `Sorry, ${lacking.join(", and ")}. We have set the rest aside for you.`;
+  return `Sorry, ${lacking.join(", and ")}. We have set the rest aside for you${price === null ? "" : `, which comes to ${money(price, currency)}`}.`;
 }
 
 function reasonOf(order) {
@@ -211,7 +231,7 @@ function aboutRefunds(order) {
     const sum = refundSum(order, status);
     return sum > 0 ? ` ${money(sum, order.currency)} ${words}.` : "";
   };
-  const failed = order.refunds?.at(-1)?.status === "failed" ? " A refund could not be made. Please ask the shop." : "";
+  const failed = owedSum(order) > 0 ? " A refund could not be made. Please ask the shop." : "";
   return told("refunded", "has been refunded") + told("pending", "is being refunded") + failed;
 }
 

@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Refund;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.RefundLists;
@@ -15,10 +16,11 @@ import larkspur.intake.v1.RefundFailures;
 import larkspur.intake.v1.UnpaidRefund;
 import larkspur.intake.v1.UnpaidRefundPage;
 import larkspur.platform.Feature;
+import larkspur.platform.FileAbsent;
 import larkspur.spi.Table;
 import larkspur.spi.Transaction;
 
-/** Lists the refunds that wait and those that have failed, so that an operator can find a customer who has not been paid. */
+/** Lists the refunds that wait and those that have failed and are still owed, so that an operator can find a customer who has not been paid. */
 public final class UnpaidRefunds {
     private static final Duration FAILURE_LISTED_FOR = Duration.ofDays(30);
 
@@ -47,14 +49,23 @@ public final class UnpaidRefunds {
                 Tables.WAITING_REFUNDS.delete(tx, keyOf(order, earlier));
             }
         }
+        Map<String, Long> owedBefore = OwedRefunds.of(before, order.state().total);
+        Map<String, Long> owed = OwedRefunds.of(after, order.state().total);
         for (Refund refund : after) {
-            Optional<Refund> earlier = RefundLists.find(before, refund.getId());
+            String id = refund.getId();
             if (RefundLists.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
-                add(Tables.WAITING_REFUNDS, order, refund);
-            } else if (hasFailed(refund)
-                    && earlier.filter(UnpaidRefunds::hasFailed).isEmpty()) {
-                add(Tables.FAILED_REFUNDS, order, refund);
-                countFailure(tx);
+                add(Tables.WAITING_REFUNDS, order, refund, refund.getAmount());
+            } else if (hasFailed(refund)) {
+                if (!owed.containsKey(id)) {
+                    Tables.FAILED_REFUNDS.delete(tx, keyOf(order, refund));
+                } else if (!owed.get(id).equals(owedBefore.get(id))) {
+                    add(Tables.FAILED_REFUNDS, order, refund, owed.get(id));
+                }
+                if (RefundLists.find(before, id)
+                        .filter(UnpaidRefunds::hasFailed)
+                        .isEmpty()) {
+                    countFailure(tx);
+                }
             }
         }
     }
@@ -74,7 +85,26 @@ public final class UnpaidRefunds {
                     }
                     return true;
                 });
+        if (request.getFailed()) {
+            List<UnpaidRefund> owing = page.getRefundsList().stream()
+                    .map(row -> row.toBuilder().setAmount(owedNow(tx, row)).build())
+                    .filter(row -> row.getAmount() > 0)
+                    .toList();
+            page.clearRefunds().addAllRefunds(owing);
+        }
         return page;
+    }
+
+    /** Release 0.6.0 leaves a row as it is when its refund is made again, so the order decides wherever it is at hand. */
+    private static long owedNow(Transaction tx, UnpaidRefund row) {
+        try {
+            return StoredOrder.find(tx, new OrderRef(row.getOrder()))
+                    .map(order -> OwedRefunds.of(order.state().refunds, order.state().total)
+                            .getOrDefault(row.getId(), 0L))
+                    .orElse(row.getAmount());
+        } catch (FileAbsent _) {
+            return row.getAmount();
+        }
     }
 
     public static long recentFailures(Transaction tx) {
@@ -87,16 +117,17 @@ public final class UnpaidRefunds {
                 : 0;
     }
 
-    private static void add(Table<UnpaidRefund> table, StoredOrder order, Refund refund) {
+    private static void add(Table<UnpaidRefund> table, StoredOrder order, Refund refund, long amount) {
+        long failedAt = hasFailed(refund) ? refund.getSettledAt() : 0;
         table.put(
                 order.tx(),
                 keyOf(order, refund),
                 UnpaidRefund.newBuilder()
                         .setOrder(order.subject().key())
                         .setId(refund.getId())
-                        .setAmount(refund.getAmount())
+                        .setAmount(amount)
                         .setCurrency(order.currency())
-                        .setSince(order.tx().wallMillis())
+                        .setSince(failedAt == 0 ? order.tx().wallMillis() : failedAt)
                         .build());
     }
 

@@ -67,7 +67,7 @@ export function actionsUnderWay() {
 /**
  * Opens a dialog. `prepare` gives what it shows, and the `button` and `act` that go ahead, if anything can. The dialog stays open
  * when that fails, so that the same action can be sent again. Only a 4xx or order_unknown says that it was not carried out.
- * It also stays to show any notice that `act` returns.
+ * It also stays to show any notice that `act` returns. An offer's `sum` is read anew after each input, and its words go on the button.
  */
 export async function confirm(verb, title, prepare) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
@@ -98,8 +98,9 @@ export async function confirm(verb, title, prepare) {
       dialog.showModal();
     }
   };
+  const words = () => [offer.button, offer.sum?.()].filter(Boolean).join(" · ");
   const goAhead = async () => {
-    underWay.set(dialog, [offer.button, offer.subject].filter(Boolean).join(": "));
+    underWay.set(dialog, [words(), offer.subject].filter(Boolean).join(": "));
     const remark = await offer.act().finally(() => {
       underWay.delete(dialog);
       changed();
@@ -122,14 +123,14 @@ export async function confirm(verb, title, prepare) {
   };
   const draw = () =>
     render(
-      html`<form class="stack" @submit=${submit}>
+      html`<form class="stack" @submit=${submit} @input=${draw}>
         <h2 id="question" tabindex="-1" autofocus>${title}</h2>
         ${offer.content}
         <p>${offer.effect ?? VERBS[verb].effect}</p>
         <div role="alert">${trouble}</div>
         <footer class="row">
-          <button type="button" @click=${() => dialog.close()}>Go back</button>
-          ${offer.act ? html`<button class="filled decisive ${VERBS[verb].tone}" aria-disabled=${busy}>${offer.button}</button>` : ""}
+          <button type="button" class="harmless" @click=${() => dialog.close()}>Go back</button>
+          ${offer.act ? html`<button class="filled ${VERBS[verb].tone}" aria-disabled=${busy}>${words()}</button>` : ""}
         </footer>
       </form>`,
       dialog,

@@ -114,8 +114,8 @@ function causeTable(replaying) {
     );
   }
   const actions = ({ service, reason, count }) => html`<div class="row">
-    <button @click=${() => open({ service, reason, count })}>Preview</button>
-    ${["replay", reason === REFUSED ? "dismiss" : "cancel"].filter(() => may("operate")).map((verb) => html`<button @click=${() => propose(verb, { service, reason })}>${VERBS[verb].word}…</button>`)}
+    <button class="harmless" @click=${() => open({ service, reason, count })}>Preview</button>
+    ${["replay", reason === REFUSED ? "dismiss" : "cancel"].filter(() => may("operate")).map((verb) => html`<button class="harmless" @click=${() => propose(verb, { service, reason })}>${VERBS[verb].word}…</button>`)}
   </div>`;
   return html`${table(causes.causes, describeFilter, {
     Cause: (cause) => html`<strong>${label(cause.reason)}</strong>
@@ -124,12 +124,12 @@ function causeTable(replaying) {
     "Dead letters": (cause) => number(cause.count),
     Actions: actions,
   })}
-  ${causes.causes.length > 1 && may("operate") ? html`<p><button @click=${() => propose("replay", {})}>Replay all…</button></p>` : ""}`;
+  ${causes.causes.length > 1 && may("operate") ? html`<p><button class="harmless" @click=${() => propose("replay", {})}>Replay all…</button></p>` : ""}`;
 }
 
 function preview({ filter, letters, cursor }) {
   const content = html`${letterTable(letters, (letter) => orderLink(letter.customer, letter.order))}
-    ${cursor ? html`<p><button @click=${() => showMore(filter, letters, cursor)}>Show more</button></p>` : ""}`;
+    ${cursor ? html`<p><button class="harmless" @click=${() => showMore(filter, letters, cursor)}>Show more</button></p>` : ""}`;
   return html`<div id="preview" tabindex="-1">${section(describeFilter(filter), content, `${number(letters.length)} shown`)}</div>`;
 }
 

@@ -54,7 +54,7 @@ export const openWaits = {
     return html`<form class="card search" role="search" @submit=${search}>
         <label class="field"><span>Name of the wait</span>
           <input name="wait" value=${name} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
-        <button class="filled busy">Find</button>
+        <button class="filled busy harmless">Find</button>
       </form>
       ${found?.hash === location.hash ? list(found.page, name, cursor) : ""}`;
   },

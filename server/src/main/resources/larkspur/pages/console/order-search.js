@@ -1,19 +1,16 @@
 // A customer's orders, and any one order's timeline.
-import { label, moment, money, parseMoney } from "../format.js";
+import { label, moment, money } from "../format.js";
 import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps } from "../order-card.js";
-import { awaits, isFinal, refundSum, standing } from "../wording.js";
-import { confirm, isInDoubt, VERBS } from "./confirm.js";
+import { awaits, isFinal, standing } from "../wording.js";
+import { confirm, VERBS } from "./confirm.js";
 import { isRefusal, letterNotices, naming, readLetters, requireNoNewLetter } from "./order-letters.js";
+import { owedNotice, proposeRefund, refundable, refundSection } from "./order-refunds.js";
 import { badge, empty, notice, orderLink, section, table } from "./parts.js";
-import { refundKey } from "./refund-key.js";
-import { outcomeOf } from "./refund-outcome.js";
 import { acted, api, changed, may } from "./session.js";
 import { fullTimeline } from "./timeline.js";
 import { waits } from "./waits.js";
-
-const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
 
 /** The last answer, with the path that it is for. */
 let found = {};
@@ -79,54 +76,6 @@ function proposeErasure(customer) {
   }));
 }
 
-function proposeRefund(order) {
-  const key = refundKey(order);
-  let mayBeOwn = false;
-  let typed = "";
-  const onInput = (event) => {
-    typed = event.target.value;
-  };
-  // Enter sends only an amount that was typed.
-  const onKeyDown = (event) => event.key === "Enter" && typed === "" && event.preventDefault();
-  const act = async () => {
-    // Without an amount the API refunds all that is left by then, which may be more than the dialog shows.
-    const amount = typed === "" ? refundable(order) : parseMoney(typed, order.currency);
-    if (amount === null || amount === 0) {
-      throw new Failure(400, `Give an amount of ${order.currency} above zero, such as ${money(1250, order.currency)}.`);
-    }
-    let remark;
-    const onRepeat = () => {
-      remark = !mayBeOwn && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
-    };
-    const options = { method: "POST", key, body: { amount }, onRepeat };
-    const accepted = await api(`${pathOf([order.customer, order.id])}/refunds`, options).catch((failure) => {
-      mayBeOwn ||= isInDoubt(failure);
-      if (failure.message.startsWith("No provider has taken a note")) {
-        failure.message = "The refund is recorded, and will be paid when the payment provider is back.";
-      }
-      throw failure.code === "key_reused"
-        ? new Failure(
-            422,
-            `A refund of another amount was accepted in place of ${money(amount, order.currency)}. ${SEE_THE_ORDER}`,
-          )
-        : failure;
-    });
-    return remark || outcomeOf(order, accepted);
-  };
-  return confirm("refund", "Refund this order?", () => ({
-    content: html`${receipt(order)}<label class="field">
-      <span>Amount in ${order.currency}, or empty for all ${money(refundable(order), order.currency)}</span>
-      <input inputmode="decimal" autocomplete="off" @input=${onInput} @keydown=${onKeyDown}></label>`,
-    button: "Refund order",
-    subject: order.id,
-    act,
-  }));
-}
-
-function refundable(order) {
-  return order.charge === "charged" ? order.total - order.amount_refunded - refundSum(order, "pending") : 0;
-}
-
 /** After a recovery `replays` is null, since a lost history may have had more. */
 const replaysOf = (order) => order.replays ?? order.recorded_replays;
 
@@ -167,6 +116,7 @@ function metadata(order) {
     ["Order", order],
     ["Order, private", { metadata: order.private_metadata }],
     ...order.lines.map((line, index) => [`Line ${index + 1}`, line]),
+    ...order.refunds.map((refund, index) => [`Refund ${index + 1}`, refund]),
   ];
   const entries = owners.flatMap(([name, owner]) =>
     Object.entries(owner.metadata ?? {}).map(([key, value]) => ({ name, key, value })),
@@ -215,11 +165,12 @@ function detail(order) {
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
       ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
       ${letterNotices(found.letters)}
-      ${refundSum(order, "failed") > 0 ? notice("bad", "A refund has failed.", `${money(refundSum(order, "failed"), order.currency)} did not go back to the card.`) : ""}
+      ${owedNotice(order)}
       ${awaits(order, "dismissal") ? html`<p>A dismissal takes effect once the provider has a note of it.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}
+    ${refundSection(order)}
     ${waits(order)}
     ${section("Timeline", fullTimeline(order))}
     ${section("What the shopper sees", html`${steps(order)}${message(order, found.readAt)}`)}
@@ -268,7 +219,7 @@ export const orderSearch = {
           <input name="customer" value=${customer} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
         <label class="field"><span>Order</span>
           <input name="order" value=${id} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
-        <button class="filled busy">Find</button>
+        <button class="filled busy harmless">Find</button>
       </form>
       ${answer && (id ? detail(answer) : list(customer, answer))}`;
   },

@@ -23,6 +23,10 @@ export function incomplete({ unanswered_shards }) {
     : "";
 }
 
+export function field(caption, input) {
+  return html`<label class="field"><span>${caption}</span>${input}</label>`;
+}
+
 export function section(title, content, aside = "") {
   return html`<section class="card stack">
     <header class="row spread"><h2>${title}</h2><span class="quiet small">${aside}</span></header>${content}

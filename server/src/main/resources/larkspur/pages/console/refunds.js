@@ -1,4 +1,4 @@
-// The refunds that have not been paid: those that have failed, and those that are pending.
+// The refunds that have not been paid: those that have failed and are still owed, and those that are pending.
 import { label, moment, money } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
@@ -7,16 +7,19 @@ import { api } from "./session.js";
 
 /** @typedef {{refunds: object[], next_cursor: ?string, unanswered_shards: number[]}} Page */
 
-/** @type {Record<string, {none: string, about: string, since: string}>} */
+/** @type {Record<string, {none: string, about: string, amount: string, since: string}>} */
 const LISTS = {
   failed: {
-    none: "No refund has failed in the last 30 days.",
-    about: "The provider turned these down, or the card's bank sent them back. Refund again, or pay by other means.",
+    none: "Nothing is owed for a refund that failed in the last 30 days.",
+    about:
+      "The provider turned these down, or the card's bank sent them back. Each leaves this list once it is made again. One that you pay by other means stays, so check your own records before you pay.",
+    amount: "Owed",
     since: "Failed",
   },
   pending: {
     none: "No refund is pending.",
     about: "These are recorded, and the provider has not paid them yet.",
+    amount: "Amount",
     since: "Asked for",
   },
 };
@@ -29,12 +32,12 @@ let found = null;
 
 /** @param {[string, Page]} list */
 function draw([status, page]) {
-  const { none, about, since } = LISTS[status];
+  const { none, about, amount, since } = LISTS[status];
   const whole = !page.next_cursor && page.unanswered_shards.length === 0;
   const rows = table(page.refunds, (refund) => refund.id, {
     Order: (refund) => orderLink(refund.customer, refund.order),
     Customer: (refund) => html`<bdi>${refund.customer}</bdi>`,
-    Amount: (refund) => money(refund.amount, refund.currency),
+    [amount]: (refund) => money(refund.amount, refund.currency),
     [since]: (refund) => moment(refund.since),
   });
   const nothing = whole && location.hash === "#/refunds" ? empty(none, "") : empty("None on this page.", "");

@@ -66,6 +66,22 @@ class ReturnedRefundTest {
     }
 
     @Test
+    void itIsListedForWhatIsStillOwedAndNotOnceThatIsPaid() {
+        SeenOrder order = ArchiveTest.archiveAnOrder(shop).getOrders(0);
+        sendBack(order, shop.refund(order, "first", 40).getRefund().getId());
+        shop.idle(2 * ROUND_SECONDS);
+        assertThat(listedAsOwed()).containsExactly(40L);
+
+        shop.refund(order, "a part", 15);
+        assertThat(listedAsOwed()).containsExactly(25L);
+
+        shop.refund(order, "the rest", 25);
+        assertThat(listedAsOwed()).isEmpty();
+        ArchiveTest.awaitOrdersOnNodes(shop, 0);
+        assertThat(listedAsOwed()).isEmpty();
+    }
+
+    @Test
     void itReadsFailedRightAfterARestore() {
         String status = statusOf(restoredToBeforeItsReturn());
 
@@ -166,6 +182,14 @@ class ReturnedRefundTest {
         SeenOrder order = shop.place(1).getFirst().getOrders(0);
         shop.awaitRest();
         return order;
+    }
+
+    private List<Long> listedAsOwed() {
+        return shop.get("/v1/refunds?status=failed")
+                .path("refunds")
+                .valueStream()
+                .map(refund -> refund.path("amount").asLong())
+                .toList();
     }
 
     private String statusOf(SeenOrder order) {

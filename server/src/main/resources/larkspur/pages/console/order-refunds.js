@@ -1,0 +1,129 @@
+// An order's refunds, what they still owe, and making another.
+import { money, parseMoney } from "../format.js";
+import { Failure, url } from "../http.js";
+import { html } from "../lit-html.js";
+import { receipt } from "../order-card.js";
+import { owedSum, refundSum, unitsRefunded } from "../wording.js";
+import { confirm, isInDoubt } from "./confirm.js";
+import { field, notice, section, table } from "./parts.js";
+import { refundId, refundKey } from "./refund-key.js";
+import { outcomeOf } from "./refund-outcome.js";
+import { api, may } from "./session.js";
+
+const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
+
+const pathOf = (order) => url`/v1/customers/${order.customer}/orders/${order.id}`;
+const owedOf = (order, refund) => order.owed_refunds?.find(({ id }) => id === refund.id)?.amount ?? 0;
+
+export function refundable(order) {
+  return order.charge === "charged" ? order.total - order.amount_refunded - refundSum(order, "pending") : 0;
+}
+
+export function owedNotice(order) {
+  const owed = owedSum(order);
+  const detail = `${money(owed, order.currency)} is still owed, unless the customer has been paid for it in some other way.`;
+  return owed > 0 ? notice("bad", "A refund has failed.", detail) : "";
+}
+
+function standing(order, refund) {
+  const owed = owedOf(order, refund);
+  if (refund.status !== "failed") {
+    return refund.status === "refunded" ? "Paid" : "Not paid yet";
+  }
+  return owed === 0
+    ? "Failed. A later refund has taken its place"
+    : html`Failed. ${money(owed, order.currency)} is owed
+      ${may("refund") ? html`<div><button @click=${() => proposeRefund(order, refund)}>Try again…</button></div>` : ""}`;
+}
+
+export function refundSection(order) {
+  const items = ({ lines = [] }) =>
+    lines.map(
+      ({ line, quantity }) => html`<div>${quantity} × <bdi>${order.lines[line]?.sku ?? `line ${line + 1}`}</bdi></div>`,
+    );
+  const rows = table(order.refunds, (refund) => refund.id, {
+    Refund: (refund) => `${order.refunds.indexOf(refund) + 1}. ${money(refund.amount, order.currency)}`,
+    For: (refund) =>
+      html`${refund.lines?.length ? items(refund) : "No item named"}<div class="quiet small"><bdi>${refund.reason}</bdi></div>`,
+    State: (refund) => standing(order, refund),
+  });
+  return order.refunds.length > 0 ? section("Refunds", rows) : "";
+}
+
+/** A dialog may have been open for a long time. A refund under its own key is no news, since the cluster makes that only once. */
+async function requireNoNewRefund(order, key) {
+  const ids = (await api(pathOf(order))).refunds.map((refund) => refund.id);
+  const isNew = (id) => !order.refunds.some((seen) => seen.id === id);
+  if (ids.some(isNew) && !ids.includes(refundId(order, key))) {
+    throw new Failure(
+      409,
+      "The order has had another refund meanwhile, so this press sent nothing. Go back to see it.",
+    );
+  }
+}
+
+/** With a refund that has `failed`, the dialog begins with its units and with what it owes. */
+export function proposeRefund(order, failed = null) {
+  const key = refundKey(order);
+  const left = order.lines.map(({ quantity }, line) => quantity - unitsRefunded(order, line));
+  const units = left.map((most, line) =>
+    Math.min(most, failed?.lines?.find((each) => each.line === line)?.quantity ?? 0),
+  );
+  const firstTyped = failed ? money(owedOf(order, failed), order.currency) : "";
+  let typed = firstTyped;
+  let mayBeOwn = false;
+  // Without an amount the API refunds all that is left by then, which may be more than the dialog shows.
+  const amount = () =>
+    typed === "" && !failed && !units.some(Boolean) ? refundable(order) : parseMoney(typed, order.currency);
+
+  const act = async () => {
+    const lines = units.map((quantity, line) => ({ line, quantity })).filter(({ quantity }) => quantity > 0);
+    const body = { amount: amount(), ...(lines.length > 0 && { lines }) };
+    if (!body.amount) {
+      throw new Failure(400, `Give an amount of ${order.currency} above zero, such as ${money(1250, order.currency)}.`);
+    }
+    await requireNoNewRefund(order, key);
+    let remark;
+    const onRepeat = () => {
+      remark = !mayBeOwn && notice("warn", "A refund of this amount had already been accepted.", SEE_THE_ORDER);
+    };
+    const accepted = await api(`${pathOf(order)}/refunds`, { method: "POST", key, body, onRepeat }).catch((failure) => {
+      mayBeOwn ||= isInDoubt(failure);
+      if (failure.message.startsWith("No provider has taken a note")) {
+        failure.message = "The refund is recorded, and will be paid when the payment provider is back.";
+      }
+      throw failure.code === "key_reused"
+        ? new Failure(
+            422,
+            `A refund of another amount or of other items was accepted in place of ${money(body.amount, order.currency)}. ${SEE_THE_ORDER}`,
+          )
+        : failure;
+    });
+    return remark || outcomeOf(order, accepted);
+  };
+
+  const unitField = ({ sku, unit_price }, line) => {
+    const onInput = (event) => {
+      units[line] = Number(event.target.value);
+    };
+    return field(
+      html`Units of <bdi>${sku}</bdi> to refund (up to ${left[line]}, at ${money(unit_price, order.currency)})`,
+      html`<input type="number" min="0" max=${left[line]} value=${units[line]} @input=${onInput}>`,
+    );
+  };
+  const onInput = (event) => {
+    typed = event.target.value;
+  };
+  const all = failed
+    ? ""
+    : `. If you name no units, leave it empty for all ${money(refundable(order), order.currency)}`;
+  return confirm("refund", "Refund this order?", () => ({
+    content: html`${owedNotice(order)}${receipt(order)}
+      ${order.lines.map((each, line) => (left[line] > 0 ? unitField(each, line) : ""))}
+      ${field(`Amount in ${order.currency}${all}`, html`<input inputmode="decimal" autocomplete="off" value=${firstTyped} @input=${onInput}>`)}`,
+    button: "Refund order",
+    sum: () => amount() && money(amount(), order.currency),
+    subject: order.id,
+    act,
+  }));
+}

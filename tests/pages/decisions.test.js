@@ -1,0 +1,200 @@
+// No page moves money that its reader has not seen, or leads anybody to pay twice.
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import {
+  atOnce,
+  Browser,
+  button,
+  DESKTOP,
+  inspect,
+  link,
+  openConsole,
+  PHONE,
+  press,
+  sees,
+  showing,
+  until,
+  watchChanges,
+} from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const WINDOWS = {
+  phone: { ...PHONE, viewport: { width: 390, height: 720 } },
+  laptop: { ...DESKTOP, viewport: { width: 1440, height: 900 } },
+  wide: { ...DESKTOP, viewport: { width: 1536, height: 864 } },
+};
+const LINES = ["TEAPOT", "MUG", "TRAY"].map((sku) => ({ sku, quantity: 1, unit_price: 1999 }));
+const unit = (line) => ({ amount: 1999, lines: [{ line, quantity: 1 }] });
+
+const cluster = new Cluster(1600);
+const browser = new Browser();
+const read = (order) => cluster.ask(`/v1/orders/${order.id}`);
+
+before(() => Promise.all([cluster.start(), browser.start()]));
+afterEach(async () => {
+  await browser.closePages();
+  assert.deepEqual(browser.errors, []);
+});
+after(() => Promise.all([browser.stop(), cluster.remove()]));
+
+async function sell(customer, fields) {
+  const order = await cluster.place(customer, { lines: LINES, ...fields });
+  await until(async () => (await read(order)).charge === "charged");
+  return order;
+}
+
+async function refund(order, body) {
+  assert.equal((await cluster.change(order, "refunds", body)).status, 202);
+  await until(async () => (await read(order)).refunds.at(-1).status !== "pending");
+}
+
+async function visit({ customer, id }, device = DESKTOP) {
+  const page = await openConsole(browser, cluster, 0, device);
+  await page.goto(`${cluster.url(0)}/console#/orders/${customer}/${id}`);
+  return page;
+}
+
+/** Long enough for any request that a press has sent to be seen. */
+const roundTrip = (page) => page.evaluate(() => fetch("assets/icon.svg"));
+
+for (const [name, device] of Object.entries(WINDOWS)) {
+  test(`a second click answers neither the bank nor the card form, in a ${name} window`, async () => {
+    const shop = await browser.open(cluster.file.shop_url, device);
+    const list = shop.frameLocator("iframe");
+    await shop.getByLabel("Card").selectOption("challenged");
+    await button(shop, "Place order").click();
+    await sees(shop, "Order placed.");
+    await shop.reload();
+
+    for (const [opener, answers] of [
+      ["Confirm payment", ["Yes, approve it", "No, refuse it"]],
+      ["Use another card", ["One that is declined", "One that works"]],
+    ]) {
+      const sent = watchChanges(shop);
+      await button(list, opener).hover();
+      await atOnce(shop, async () => {
+        await button(list, opener).evaluate((element) => [element.click(), element.click()]);
+        for (const answer of answers) {
+          await button(shop, answer).last().click({ force: true });
+          await roundTrip(shop);
+          assert.deepEqual(sent, []);
+        }
+      });
+      assert.equal(await shop.locator("dialog").count(), 1);
+      await inspect(shop, `decisions-${name}-${answers[0].split(/\W/)[0]}`);
+      await button(shop, answers[1]).click();
+    }
+    await sees(list, "You were charged $34.00");
+  });
+}
+
+test("a button that knows nothing of the rule takes no hasty press", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  const added = button(page, "Pay");
+  const presses = () => page.evaluate(() => window.presses);
+  await atOnce(page, async () => {
+    await page.evaluate(() => {
+      window.presses = 0;
+      const element = Object.assign(document.createElement("button"), { textContent: "Pay" });
+      element.addEventListener("click", () => window.presses++);
+      document.body.prepend(element);
+    });
+    await added.click({ force: true });
+    await added.press("Enter");
+  });
+  assert.equal(await presses(), 0);
+
+  await added.dblclick();
+  assert.equal(await presses(), 1);
+  for (let repeats = 0; repeats < 3; repeats++) {
+    await page.keyboard.down("Enter");
+  }
+  assert.equal(await presses(), 2);
+});
+
+for (const [name, device] of Object.entries({ desktop: DESKTOP, phone: PHONE })) {
+  test(`Enter in an amendment shows its new total and charges nothing, on a ${name}`, async () => {
+    const order = await cluster.place(`amending-${name}`, {
+      lines: LINES,
+      adjustments: [{ kind: "tax", amount: 600 }],
+      // biome-ignore lint/suspicious/noThenProperty: the API names this field
+      waits: [{ name: "grace", before: "shipping", timeout: "1h", then: "pass" }],
+    });
+    await until(async () => (await read(order)).waits[0].state === "open");
+    const page = await visit(order, device);
+    const sent = watchChanges(page);
+    await button(page, "Amend at grace…").click();
+    await page.getByLabel("Units of TEAPOT").fill("0");
+    await page.keyboard.press("Enter");
+    await roundTrip(page);
+    assert.deepEqual(sent, []);
+    await sees(page, "The order's total is $65.97 now.");
+    await button(page, "new total $45.98").waitFor();
+    await inspect(page, `decisions-amendment-${name}`);
+
+    await page.getByLabel("Tax").fill("70");
+    await press(page, button(page, "new total $109.98"));
+    await sees(page, "no more than $65.97");
+    await page.getByLabel("Tax").fill("4");
+    await press(page, button(page, "new total $43.98"));
+    await until(async () => (await read(order)).charge === "charged");
+    assert.equal((await read(order)).total, 4398);
+  });
+
+  test(`the console shows which items were refunded, and refunds none twice, on a ${name}`, async () => {
+    const order = await sell(`returning-${name}`);
+    await refund(order, { ...unit(0), reason: "chipped", metadata: { rma: "R-17" } });
+    const page = await visit(order, device);
+    await button(page, "Refund…").waitFor();
+    assert.equal(await page.getByRole("row", { name: /\$19.99.*1 × TEAPOT chipped.*Paid/ }).count(), 1);
+    assert.equal(await page.getByRole("row", { name: /Refund 1.*rma.*R-17/ }).count(), 1);
+    await inspect(page, `decisions-refunded-${name}`);
+
+    await button(page, "Refund…").click();
+    await page.getByLabel("Units of MUG").fill("1");
+    assert.equal(await page.getByLabel("Units of TEAPOT").count(), 0);
+    await button(page, "Refund order").click();
+    await sees(page, "Give an amount");
+    await page.getByLabel("Amount in USD").fill("19.99");
+    await inspect(page, `decisions-refund-${name}`);
+    await button(page, "Refund order · $19.99").click();
+    await sees(page, "$39.98 has been refunded");
+
+    assert.equal((await (await cluster.change(order, "refunds", unit(1))).json()).code, "too_many_units");
+  });
+}
+
+test("a refund that has failed three times is owed once", async () => {
+  const order = await sell("unlucky", { payment_token: "tok_norefund" });
+  await refund(order, unit(0));
+  await refund(order, unit(0));
+  const page = await visit(order);
+  await sees(page, "A refund has failed.");
+  assert.equal(await showing(page, "$19.99 is still owed"), 1);
+
+  await button(page, "Try again…").click();
+  await button(page, "Refund order · $19.99").click();
+  await sees(page, "turned the refund down");
+  await button(page, "Go back").click();
+  await sees(page, "3. $19.99");
+  await inspect(page, "decisions-owed");
+  const { refunds, owed_refunds } = await read(order);
+  assert.deepEqual([refunds[2].lines, owed_refunds], [unit(0).lines, [{ id: refunds[2].id, amount: 1999 }]]);
+
+  await link(page.getByRole("navigation"), "Refunds").click();
+  await sees(page, "Failed refunds");
+  assert.equal(await page.getByRole("row", { name: order.id }).count(), 1);
+});
+
+test("a refund's dialog sends nothing once somebody else has made a refund", async () => {
+  const order = await sell("contested");
+  const page = await visit(order);
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill("10");
+  await refund(order, { amount: 1000 });
+
+  await button(page, "Refund order").click();
+
+  await sees(page, /another refund meanwhile|\$20.00 has been refunded/);
+  assert.equal((await read(order)).refunds.length, 1);
+});
