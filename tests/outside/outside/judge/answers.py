@@ -18,6 +18,7 @@ CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
 PROVIDERS = ("payment", "warehouse")
 REFUSALS = ("backlog_full", "storage_full", "limit_reached")
 ABOUT_LINES = ((409, "too_many_units"), (409, "no_such_line"))  # which `returns` judges
+ABOUT_AMENDMENTS = ("wait_closed", "wait_passed", "address_not_kept", "no_shortage", "not_amendable")
 DOCUMENTED = {
     "place": {(202, None), (409, "limit_reached"), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "challenged": {(409, "stale_token")},
@@ -27,7 +28,7 @@ DOCUMENTED = {
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_cancellable")},
     "pass": {(202, None), (409, "wait_closed")},
-    "amend": {(202, None), (409, "wait_closed"), (409, "wait_passed"), (409, "no_shortage"), (409, "not_amendable")},
+    "amend": {(202, None), *((409, code) for code in ABOUT_AMENDMENTS)},
     "card": {(202, None), (409, "no_card_needed")},
     "late": {(409, "stale_token"), (409, "limit_reached")},
     "unentitled": {(403, "forbidden")},

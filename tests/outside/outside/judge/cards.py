@@ -39,12 +39,11 @@ def each_card_is_tried_once_and_in_its_turn(evidence: Evidence, verdicts: Verdic
 
 
 def an_answer_tells_how_its_card_fared(evidence: Evidence, verdicts: Verdicts) -> None:
-    """Unless payment is down, or the order is being cancelled."""
+    """Unless the order has been stuck with it, since payment was down."""
     for call in (call for call in evidence.calls["card"] if call.views):
         order, view = evidence.orders[call.order], call.views[0]
         tried = any(_card(entry) == call.card and entry.at < call.end for entry in _authorizations(order))
-        untried = view.status in ("stuck", "replaying", "cancelled") or view.uncounted
-        untried = untried or evidence.asked("cancel", order) < call.end
+        untried = view.status == "replaying" or any(seen.view.status == "stuck" for seen in order.sightings)
         verdicts.expect("D27", tried or untried, "202 for a card that was not tried", call, *order.entries)
 
 

@@ -42,7 +42,9 @@ def the_feed_tells_each_order(evidence: Evidence, verdicts: Verdicts) -> None:
 def _flaws_of_erasure(order: Order, events: list[Event], erasures: list[Call]) -> list[str]:
     seen = min((sighting.end for sighting in order.sightings), default=math.inf)
     erased = min((call.end for call in erasures if call.status == 202 and call.start > seen), default=math.inf)
-    return failed(metadata=all('metadata"' not in each.value for each in events if each.appended > erased + LONGEST_TRY))
+    return failed(
+        metadata=all('metadata"' not in each.value for each in events if each.appended > erased + LONGEST_TRY)
+    )
 
 
 def _first_copies(events: list[Event]) -> list[dict[str, Any]]:
@@ -125,9 +127,12 @@ def _courses(order: Order, final: View) -> list[list[str]]:
         unheld = final.reason == "out_of_stock" and not order.effects["authorize"]
         reached = 1 if unheld else REACHED.get(final.reason, 0)
         return [STEPS[:reached] + ["order.rejected"] + ["payment.released"] * (reached > 1)]
-    # An order that was cancelled at payment may have had no hold to release.
-    cancelled = [STEPS[:reached] + ["order.cancelled", "payment.released"] for reached in (1, 2, 3)]
-    return [*cancelled, cancelled[0][:-1]]
+    released = [STEPS[:reached] + ["order.cancelled", "payment.released"] for reached in (1, 2, 3)]
+    unheld = [course[:-1] for course in released[: 3 if order.is_free() else 1]]
+    if order.first("authorized") < math.inf:
+        return released
+    # A challenge that is voided may have become a hold.
+    return unheld + released[:1] * bool(order.effects["authorize"])
 
 
 def failed(**tests: object) -> list[str]:

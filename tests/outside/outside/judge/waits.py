@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from typing import Any
 
-from ..record import FINAL, Call, Entry
+from ..record import FINAL, Call, Entry, Wait
 from .evidence import Evidence, Order, Sighting, group
 from .verdicts import Verdicts
 
@@ -16,6 +16,8 @@ BETWEEN = {
     "confirm": ("book", "capture"),
 }
 REFUSALS = ("wait_closed", "wait_passed", "not_amendable")
+RENEWED_AFTER_S = 60
+LATEST_S = 13
 
 
 def _waiting(evidence: Evidence) -> Iterator[tuple[Order, dict[str, Any]]]:
@@ -69,6 +71,10 @@ def waits_show_their_true_state(evidence: Evidence, verdicts: Verdicts) -> None:
             later = (seen.view for seen in order.sightings if seen.start > refused.end)
             ended = all(view.status in ("cancelled", "rejected") for view in later)
             verdicts.expect("D26", ended, "wait_closed for an order that had not ended", refused, order.latest())
+            # A pass that came too late can have left its note, which a recovery then shows.
+            shown = (seen.view.wait(wait["name"]) for seen in order.sightings if not seen.view.uncounted)
+            untrue = refused.kind == "pass" and any(each and each.state == "passed" for each in shown)
+            verdicts.expect("D26", not untrue, "wait_closed for a wait that was passed", refused, order.latest())
 
 
 def _lies(order: Order, wait: dict[str, Any], seen: Sighting, asked: list[Call], slack_s: float) -> Iterator[str]:
@@ -94,6 +100,36 @@ def _lies(order: Order, wait: dict[str, Any], seen: Sighting, asked: list[Call],
             yield "nobody has passed it"
 
 
+def _open(seen: Sighting) -> list[Wait]:
+    return [wait for wait in seen.view.waits if wait.state == "open" and seen.view.status != "stuck"]
+
+
+def an_order_that_only_waits_gives_no_reason(evidence: Evidence, verdicts: Verdicts) -> None:
+    """A note or a question can hold it up: that of a pass, a timeout, a cancellation, a renewal or a challenge."""
+    passes = _passes(evidence)
+    for order in evidence.orders.values():
+        for seen in (seen for seen in order.sightings if _open(seen) and seen.view.reason):
+            names = [wait.name for wait in _open(seen)]
+            causes = [evidence.asked("cancel", order)]
+            causes += (call.start for name in names for call in passes[order.id, name])
+            causes += (_earliest_timeout(order, wait) for wait in order.waits() if wait["name"] in names)
+            causes += (hold.entry.at + RENEWED_AFTER_S for hold in order.effects["authorize"] if order.waits())
+            causes += (order.sent for wait in _open(seen) if wait.needs == "action" or wait.name == "shortage")
+            held = min(causes) < seen.end + evidence.slack_s
+            verdicts.expect("D26", held, "it only waits, and yet gives a reason", seen, *order.entries)
+
+
+def a_timeout_is_not_long_in_coming(evidence: Evidence, verdicts: Verdicts) -> None:
+    """Time in which nodes had faults may not count. An order that a provider keeps in its wait says so."""
+    for order, wait in _waiting(evidence):
+        silent = [seen for seen in order.sightings if [each.name for each in _open(seen)] == [wait["name"]]]
+        if silent and not silent[-1].view.reason and not silent[-1].view.uncounted:
+            opened, last = silent[0].end, silent[-1].start
+            due = opened + float(wait["timeout"].removesuffix("s"))
+            kept = not evidence.calm(opened, last) or last < due + LATEST_S
+            verdicts.expect("D23", kept, "open long after its timeout, with no reason", wait, silent[0], silent[-1])
+
+
 def a_long_wait_keeps_a_hold(evidence: Evidence, verdicts: Verdicts) -> None:
     """The run must also have put that to the test."""
     ended = max((entry.at for entry in evidence.record.ledger), default=0)
@@ -112,4 +148,6 @@ CHECKS = (
     a_wait_holds_its_step_back,
     a_timeout_cancels_only_when_due,
     waits_show_their_true_state,
+    an_order_that_only_waits_gives_no_reason,
+    a_timeout_is_not_long_in_coming,
 )

@@ -60,6 +60,14 @@ class StripeShopperTest extends StripeFixture {
     }
 
     @Test
+    void aGuestsCardThatStripeRefusesWithoutACodeIsDeclined() {
+        stripe.refuse("create", 400);
+
+        assertThat(pay("hold", "pm_good").field("decline_code")).isEqualTo("invalid_payment_method");
+        assertThat(money()).isEqualTo(NONE);
+    }
+
+    @Test
     void aGuestsCardPaysOnlyWhileItsShopperIsThere() {
         assertThat(authorizeAt(adapter, "absent", "pm_good").field("decline_code"))
                 .isEqualTo("invalid_payment_token");

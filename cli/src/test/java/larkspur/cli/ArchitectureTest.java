@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.conditions.ArchConditions.accessTargetWhere;
 import static com.tngtech.archunit.lang.conditions.ArchConditions.dependOnClassesThat;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ import com.tngtech.archunit.lang.ArchCondition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -110,6 +112,52 @@ class ArchitectureTest {
                         access -> access.getTarget()
                                 .getFullName()
                                 .matches(".*\\.OrderState\\.(status|step|hold|charge)")))
+                .check(PRODUCT);
+    }
+
+    /**
+     * Each layer uses only those below it, and its packages don't use each other. The features are the exception, since a wait, a change and
+     * a recovery each move the saga and are moved by it.
+     */
+    @Test
+    void intakesPackagesAreLayers() {
+        List<String> features =
+                List.of("saga", "waits", "changes", "storefront", "archive", "recovery", "operator", "requests");
+        List<List<String>> upward = List.of(
+                List.of("v1"),
+                List.of("tables"),
+                List.of("orders"),
+                List.of("backlog"),
+                List.of("feed", "keys", "letters"),
+                features);
+        List<String> below = new ArrayList<>();
+        for (List<String> layer : upward) {
+            for (String name : layer) {
+                Stream<String> usable =
+                        Stream.concat(below.stream(), layer.equals(features) ? layer.stream() : Stream.of(name));
+                forbid(
+                        "intake." + name,
+                        dependOnClassesThat(resideInAPackage("larkspur.intake..")
+                                .and(not(resideInAnyPackage(packages(usable.map("intake."::concat)))))));
+            }
+            below.addAll(layer);
+        }
+        classes()
+                .that()
+                .resideInAPackage("larkspur.intake.*..")
+                .should()
+                .resideInAnyPackage(packages(below.stream().map("intake."::concat)))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyFinishStoresAnOrder() {
+        noClasses()
+                .that()
+                .resideInAPackage("larkspur.intake..")
+                .and()
+                .haveNameNotMatching("larkspur\\.intake\\.Finish")
+                .should(usesMember("set a subject's state", "larkspur\\.spi\\.Transaction\\.set"))
                 .check(PRODUCT);
     }
 

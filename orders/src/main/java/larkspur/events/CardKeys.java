@@ -45,7 +45,12 @@ public final class CardKeys {
     }
 
     public static boolean names(CallKey authorization, String token) {
-        return groupIn(NAME, authorization.series(), "").equals(nameOf(token));
+        return nameIn(authorization).equals(nameOf(token));
+    }
+
+    /** Empty if the key names no card. */
+    public static String nameIn(CallKey authorization) {
+        return groupIn(NAME, authorization.series(), "");
     }
 
     /** The names of the cards that have each replaced another, oldest first. */

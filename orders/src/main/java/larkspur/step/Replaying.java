@@ -58,7 +58,7 @@ record Replaying(OpenStep step) {
             step.amend(step.existing().phase().withRefused(call));
             step.publish(
                     step.replay,
-                    new FollowUpParked(step.rules.step(), OpenStep.reasonToRefuse(call), error, holdLapsed));
+                    new FollowUpParked(step.rules.step(), OpenStep.reasonToRefuse(call), error, holdLapsed, false));
         }
     }
 

@@ -7,22 +7,24 @@ import larkspur.events.OrderEvent.RefusalQueried;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
 import larkspur.spi.Call;
+import larkspur.spi.CallKey;
 import larkspur.step.Phase.Calling;
 import larkspur.step.Phase.Done;
 import larkspur.step.Phase.FollowingUp;
 import larkspur.step.Phase.Parked;
 import larkspur.step.Phase.Reversing;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a step's effect back when its order ends, and goes on from an undo that has been made. */
 record Undoing(OpenStep step) {
     void end() {
         step.tx.takeParked(step.subject.key());
         switch (step.phase()) {
-            case null -> announceUndone(step.replay);
+            case null -> announceUndone(step.replay, null);
             case Done done -> step.undo(done.made());
             case Parked parked
             when parked.next().inDoubt() -> step.undo(parked.next().key());
-            case Parked _ -> finish(step.replay);
+            case Parked _ -> finish(step.replay, null);
             // An operator may be dismissing it by now. A cancellation has removed its letter, so it is announced again.
             case FollowingUp(var _, Call refused)
             when refused != null && !refused.inDoubt() ->
@@ -60,9 +62,9 @@ record Undoing(OpenStep step) {
         }
     }
 
-    void undone() {
+    void undone(@Nullable CallKey takenBack) {
         if (!(step.phase() instanceof Reversing reversing)) {
-            finish(Math.max(step.replay, step.existing().endedInReplay()));
+            finish(Math.max(step.replay, step.existing().endedInReplay()), takenBack);
         } else if (reversing.resumes()) {
             step.submit(reversing.next());
             step.enter(new Calling());
@@ -72,20 +74,20 @@ record Undoing(OpenStep step) {
             // One that has no card yet is not announced, since the event could cross the shopper's next card.
             if (!CallRequest.in(reversing.next()).paymentToken().isEmpty()
                     || !Challenging.isInteractive(step, reversing.next())) {
-                announceUndone(reversing.next().replay());
+                announceUndone(reversing.next().replay(), takenBack);
             }
         }
     }
 
-    private void finish(int inReplay) {
+    private void finish(int inReplay, @Nullable CallKey takenBack) {
         step.remove();
-        announceUndone(inReplay);
+        announceUndone(inReplay, takenBack);
     }
 
     /** A confirmed order never says that it has no hold, since a replay may give it one. */
-    private void announceUndone(int inReplay) {
+    private void announceUndone(int inReplay, @Nullable CallKey takenBack) {
         if (!step.hold.confirmed()) {
-            step.rules.undone().ifPresent(event -> step.publish(inReplay, event));
+            step.rules.undone(takenBack).ifPresent(event -> step.publish(inReplay, event));
         }
     }
 }

@@ -2,12 +2,10 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import larkspur.events.v1.Basket;
 import larkspur.events.v1.Checkout;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Request;
-import larkspur.spi.Bytes;
 import larkspur.spi.v1.OutageClock;
 import org.junit.jupiter.api.Test;
 
@@ -74,12 +72,9 @@ class OutageClocksTest {
 
     @Test
     void anOrderThatWaitsForAnotherCardBlamesNoOutage() {
-        Request.Builder request = RulesBench.placing("ada", "key", "tok");
-        request.getPlaceBuilder()
-                .setBasket(Bytes.decode(Basket.parser(), request.getPlace().getBasket()).toBuilder()
-                        .setCheckout(Checkout.newBuilder().setTries(2).setTimeoutMillis(60_000))
-                        .build()
-                        .toByteString());
+        Request.Builder request = RulesBench.placing(
+                "key",
+                basket -> basket.setCheckout(Checkout.newBuilder().setTries(2).setTimeoutMillis(60_000)));
         Order order = bench.ask(request).getOrder();
         turn(true);
         run(2000);

@@ -2,13 +2,11 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import larkspur.events.v1.Basket;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PassWait;
 import larkspur.intake.v1.Request;
-import larkspur.spi.Bytes;
 import org.junit.jupiter.api.Test;
 
 class ResumedAgesTest {
@@ -34,15 +32,12 @@ class ResumedAgesTest {
     }
 
     private Order placeWaiting(String key) {
-        Request.Builder request = RulesBench.placing("ada", key, "tok");
-        request.getPlaceBuilder()
-                .setBasket(Bytes.decode(Basket.parser(), request.getPlace().getBasket()).toBuilder()
-                        .addWaits(WaitTerms.newBuilder()
-                                .setName("slip")
-                                .setBefore(Step.PAYMENT)
-                                .setTimeoutMillis(3_600_000))
-                        .build()
-                        .toByteString());
+        Request.Builder request = RulesBench.placing(
+                key,
+                basket -> basket.addWaits(WaitTerms.newBuilder()
+                        .setName("slip")
+                        .setBefore(Step.PAYMENT)
+                        .setTimeoutMillis(3_600_000)));
         return bench.ask(request).getOrder();
     }
 

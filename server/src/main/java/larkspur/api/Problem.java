@@ -112,6 +112,13 @@ final class Problem extends RuntimeException {
                                 "%s %s. Nothing has changed."
                                         .formatted(reply.getRefusedField(), reply.getRefusalCause()))
                         .in(reply.getRefusedField());
+            case WAIT_PASSED ->
+                reply.getAddressNotKept()
+                        ? new Problem(
+                                409,
+                                "address_not_kept",
+                                "The wait was passed with such an amendment, but an erasure or a restore has removed its address. So it is unknown whether this request has the same one.")
+                        : of(reply.getRefusal());
             default -> of(reply.getRefusal());
         };
     }

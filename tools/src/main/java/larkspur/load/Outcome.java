@@ -25,6 +25,7 @@ enum Outcome {
             "not_erasable",
             "wait_closed",
             "wait_passed",
+            "address_not_kept",
             "not_amendable",
             "no_card_needed",
             "too_many_units");

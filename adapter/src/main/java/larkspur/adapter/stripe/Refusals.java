@@ -58,6 +58,11 @@ record Refusals(PaymentMethodService cards, Account account) {
         if (ORDERS_PARAMETERS.contains(parameter)) {
             return isMissing(refusal) ? missing(refusal) : requireNonNullElse(error.getCode(), "invalid_" + parameter);
         }
+        // A guest's card can be used once. Stripe refuses a used one without a code or a parameter, and shows it as
+        // before.
+        if (customer == null && card != null && parameter.isEmpty() && error.getCode() == null) {
+            return "invalid_payment_method";
+        }
         // The refusal of a removed card, or of a method that is no card, may name no parameter, so the method is read.
         try {
             if (customer != null && card != null && !isCardOf(customer, cards.retrieve(card))) {

@@ -15,6 +15,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.orders.ErasedCustomers;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.ScanSteps;
 import larkspur.intake.orders.Stamps;
@@ -157,7 +158,7 @@ public final class ArchiveRequests {
      * note and no event, so it is erased here, and leaves with the next sweep.
      */
     private static boolean isHalfErased(Transaction tx, OrderRef order, OrderRow row) {
-        return tx.timeline() > 0 && !row.getErased() && ErasureQueue.covers(tx, order);
+        return tx.timeline() > 0 && !row.getErased() && ErasedCustomers.covers(tx, order);
     }
 
     /** Sealed files of later orders are not read. An order that a wrong clock has dated in the future is due by its key's age, whatever its time. */

@@ -3,6 +3,7 @@ package larkspur.intake.archive;
 import com.google.protobuf.ByteString;
 import larkspur.events.OrderRef;
 import larkspur.intake.feed.UnsentMetadata;
+import larkspur.intake.orders.ErasedCustomers;
 import larkspur.intake.recovery.LostOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;
@@ -29,7 +30,7 @@ public final class ErasureQueue {
 
     public static void add(Transaction tx, OrderRef newest) {
         ByteString customer = OrderRef.prefixOf(newest.customer());
-        if (!covers(tx, newest)) {
+        if (!ErasedCustomers.covers(tx, newest)) {
             Tables.ERASED_CUSTOMERS.put(
                     tx,
                     customer,
@@ -40,12 +41,6 @@ public final class ErasureQueue {
             UnsentMetadata.noteErasure(tx);
         }
         enqueue(tx, newest);
-    }
-
-    /** Whether an erasure since cluster version 5 has taken this order. */
-    public static boolean covers(Transaction tx, OrderRef order) {
-        Erasure erasure = Tables.ERASED_CUSTOMERS.get(tx, OrderRef.prefixOf(order.customer()));
-        return erasure != null && order.stamp() <= new OrderRef(erasure.getNewestOrder()).stamp();
     }
 
     /** One page of all that the shard has ever had. Each sweep takes them all, since it can't tell which files have been put back. */

@@ -3,8 +3,8 @@ package larkspur.intake.feed;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import larkspur.events.OrderRef;
-import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.ErasedCustomers;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -96,7 +96,7 @@ public final class UnsentMetadata {
     }
 
     static FeedEvent cleaned(Transaction tx, FeedEvent event) {
-        return !event.getBasket().isEmpty() && ErasureQueue.covers(tx, new OrderRef(event.getOrder()))
+        return !event.getBasket().isEmpty() && ErasedCustomers.covers(tx, new OrderRef(event.getOrder()))
                 ? event.toBuilder()
                         .setBasket(Baskets.withoutPersonalData(event.getBasket()))
                         .build()

@@ -13,7 +13,7 @@ import larkspur.spi.Transaction;
 
 /**
  * Idempotency keys that hold the time of their making, as a UUIDv7 does. A shard remembers the latest date of any key that it has dropped.
- * An unknown key with a later date is certainly new, and any other needs a {@linkplain KeySearches search of the archive}. No clock takes
+ * An unknown key with a later date is certainly new, and any other needs a search of the archive. No clock takes
  * part in that, so a wrong one can't make a forgotten key look new. See journal/searching-for-a-dropped-key.md.
  */
 public final class DatedKeys {
@@ -32,14 +32,14 @@ public final class DatedKeys {
     private DatedKeys() {}
 
     /** Whether a key that the shard doesn't know is dated no later than one that it has dropped. */
-    static boolean mayBeDropped(Transaction tx, String key) {
+    public static boolean mayBeDropped(Transaction tx, String key) {
         long droppedDate = KeyEpochs.droppedDate(tx);
         long millis = droppedDate == NO_DATE ? NO_DATE : dateIn(key);
         return millis != NO_DATE && millis <= droppedDate;
     }
 
     /** Whether the key's date could not show that it has been dropped. */
-    static boolean isUndated(Transaction tx, String key) {
+    public static boolean isUndated(Transaction tx, String key) {
         long millis = dateIn(key);
         return millis == NO_DATE || millis - tx.wallMillis() > FURTHEST_AHEAD.toMillis();
     }

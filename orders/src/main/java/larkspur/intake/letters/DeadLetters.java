@@ -71,27 +71,43 @@ public final class DeadLetters {
         }
     }
 
-    /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
-    public static void file(StoredOrder order, Step step, Reason reason, String error, boolean forward) {
-        List<Letter> letters = order.state().trouble.letters();
-        Optional<Letter> earlier = letterOf(order.state(), step);
-        if (earlier.isPresent()) {
-            // A replay would now do more than whoever saw the letter expects.
-            if (reason == Reason.PROVIDER_REFUSED || (forward && !earlier.get().getForward())) {
-                Filed filed = filed(order, earlier.get());
-                replace(order, filed, filed.row().toBuilder().setNumber(LetterNumbers.next(order.tx())));
-            }
-            keep(
+    /** Files a letter about a call that the step is still making. It gives way to any other letter of the step. */
+    public static void warn(StoredOrder order, Step step, String error) {
+        if (letterOf(order.state(), step).isEmpty()) {
+            Letter letter = Trouble.letter(step, Reason.PROCESSING_ERROR, false);
+            add(
                     order,
-                    letters.stream()
-                            .map(letter -> letter.getStep() == step && forward
-                                    ? Trouble.letter(step, letter.getReason(), true)
-                                    : letter));
-            return;
+                    letter.toBuilder()
+                            .setWarns(
+                                    Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion()))
+                            .build(),
+                    error);
         }
+    }
+
+    /** Such a call has its answer. If another of the step's still fails, its next try files the letter again. */
+    public static void removeWarning(StoredOrder order, Step step) {
+        removeIf(order, letter -> letter.getWarns() && letter.getStep() == step);
+    }
+
+    /**
+     * Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. But the letter of
+     * forward work replaces any other, since it says why the order is stuck.
+     */
+    public static void file(StoredOrder order, Step step, Reason reason, String error, boolean forward) {
+        removeIf(order, letter -> letter.getStep() == step && (letter.getWarns() || (forward && !letter.getForward())));
+        Optional<Filed> earlier = at(order, step);
+        if (earlier.isEmpty()) {
+            add(order, Trouble.letter(step, reason, forward), error);
+        } else if (reason == Reason.PROVIDER_REFUSED) {
+            // A replay would now do more than whoever saw the letter expects.
+            replace(order, earlier.get(), earlier.get().row().toBuilder().setNumber(LetterNumbers.next(order.tx())));
+        }
+    }
+
+    private static void add(StoredOrder order, Letter letter, String error) {
         Transaction tx = order.tx();
-        Letter letter = Trouble.letter(step, reason, forward);
-        keep(order, Stream.concat(letters.stream(), Stream.of(letter)));
+        keep(order, Stream.concat(order.state().trouble.letters().stream(), Stream.of(letter)));
         long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
                 tx,

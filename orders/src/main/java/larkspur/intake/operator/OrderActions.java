@@ -99,10 +99,10 @@ public final class OrderActions {
         if (reply.getRefusal() != Refusal.NOT_NOTED) {
             return Optional.empty();
         }
+        Request.Builder wished = request.toBuilder().setWished(true);
+        // A card's key is how its outcome is found.
         return Optional.of(
-                reply.getRepeated()
-                        ? request
-                        : request.toBuilder().setWished(true).clearActionKey().build());
+                reply.getRepeated() ? request : (request.hasReplaceCard() ? wished : wished.clearActionKey()).build());
     }
 
     private static Reply.Builder outcome(Verb verb, StoredOrder order, Request request) {

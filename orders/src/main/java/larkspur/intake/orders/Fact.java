@@ -20,6 +20,9 @@ public sealed interface Fact {
 
     record Reserved() implements Fact {}
 
+    /** It has been booked, and must wait before its confirmation. */
+    record Booked(String trackingNumber) implements Fact {}
+
     /** The step has spoken of the order, so the steps before it are done. */
     record Reached(Step step) implements Fact {}
 
@@ -99,6 +102,9 @@ public sealed interface Fact {
     record HoldRenewed(long holdExpiresAt, String reference) implements Fact {}
 
     record HoldReleased() implements Fact {}
+
+    /** Payment has nothing to void, and will make no hold unasked. */
+    record NothingHeld() implements Fact {}
 
     /** The clock or the provider's records show how the hold stands. */
     record HoldFound(Hold hold, long holdExpiresAt) implements Fact {}

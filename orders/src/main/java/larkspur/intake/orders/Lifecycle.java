@@ -4,6 +4,7 @@ import java.util.List;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.Fact.Authorized;
+import larkspur.intake.orders.Fact.Booked;
 import larkspur.intake.orders.Fact.Cancelled;
 import larkspur.intake.orders.Fact.CaptureFailed;
 import larkspur.intake.orders.Fact.CaptureResumed;
@@ -17,6 +18,7 @@ import larkspur.intake.orders.Fact.FoundShort;
 import larkspur.intake.orders.Fact.HoldFound;
 import larkspur.intake.orders.Fact.HoldReleased;
 import larkspur.intake.orders.Fact.HoldRenewed;
+import larkspur.intake.orders.Fact.NothingHeld;
 import larkspur.intake.orders.Fact.OutOfStock;
 import larkspur.intake.orders.Fact.Parked;
 import larkspur.intake.orders.Fact.Reached;
@@ -90,6 +92,7 @@ public final class Lifecycle {
                         || (order.paymentReference.isEmpty()
                                 && !held.reference().isEmpty());
             case Reserved _ -> !order.isSettled();
+            case Booked _ -> !order.isFinal() && !History.has(order, Outcome.BOOKED);
             case Cancelled _ -> !order.isFinal();
             case Ending _, FoundShort _, ShopperAwaited _ -> order.isUndecided();
             case Captured _ -> !order.free && order.charge != Charge.CHARGED;
@@ -98,7 +101,7 @@ public final class Lifecycle {
             case CaptureFailed _ -> order.charge == Charge.CHARGING;
             case CaptureResumed _ -> order.charge == Charge.FAILED;
             // Payment forgets a hold whose void was dismissed, and would then say that it has none.
-            case HoldReleased _ -> order.hold != Hold.NONE && !order.trouble.dismissed();
+            case HoldReleased _, NothingHeld _ -> order.hold != Hold.NONE && !order.trouble.dismissed();
             case Dismissed(List<Step> steps) -> !steps.isEmpty();
             case Dispatched _,
                     Reopened _,
@@ -122,11 +125,12 @@ public final class Lifecycle {
             case Authorized held -> authorize(order, held, at);
             case ShopperAwaited(String reference) -> order.paymentReference = reference;
             case Reserved _ -> succeed(order, Step.STOCK, Outcome.RESERVED, at);
+            case Booked(String trackingNumber) -> book(order, trackingNumber, at);
             case Confirmed booking -> {
-                History.stepEnded(order, Step.SHIPPING, Outcome.BOOKED, at);
+                book(order, booking.trackingNumber(), at);
                 end(order, Status.CONFIRMED, Reason.NO_REASON);
                 order.charge = Charge.CHARGING;
-                order.trackingNumber = booking.trackingNumber();
+
                 order.awaitsDispatch = booking.awaitsDispatch();
             }
             case Captured _ -> {
@@ -188,6 +192,15 @@ public final class Lifecycle {
                 History.add(order, Step.PAYMENT, Outcome.HOLD_RELEASED, at);
                 order.hold = Hold.NONE;
             }
+            case NothingHeld _ -> {
+                // A hold that has expired is gone all the same.
+                if (order.hasBeenAuthorized()
+                        || order.reason == Reason.OUT_OF_STOCK
+                        || order.reason == Reason.UNDELIVERABLE) {
+                    History.add(order, Step.PAYMENT, Outcome.HOLD_RELEASED, at);
+                }
+                order.hold = Hold.NONE;
+            }
             case HoldFound(Hold hold, long holdExpiresAt) -> {
                 order.hold = hold;
                 order.holdExpiresAt = holdExpiresAt;
@@ -220,6 +233,13 @@ public final class Lifecycle {
             order.holdExpiresAt = held.holdExpiresAt();
         }
         succeed(order, Step.PAYMENT, Outcome.AUTHORIZED, at);
+    }
+
+    private static void book(OrderState order, String trackingNumber, long at) {
+        if (!History.has(order, Outcome.BOOKED)) {
+            History.stepEnded(order, Step.SHIPPING, Outcome.BOOKED, at);
+        }
+        order.trackingNumber = trackingNumber;
     }
 
     private static void succeed(OrderState order, Step step, Outcome outcome, long at) {

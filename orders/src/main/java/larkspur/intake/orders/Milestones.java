@@ -12,9 +12,11 @@ import larkspur.intake.v1.Amendment;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
+import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Wait;
+import larkspur.platform.Feature;
 
 /**
  * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
@@ -51,6 +53,10 @@ public final class Milestones {
         }
         if (isReleased(after) && !isReleased(before)) {
             events.add(event(Kind.PAYMENT_RELEASED));
+        }
+        if (marks.dispatchNamedParcel()
+                && Feature.DISPATCH_EVENTS.isOnAt(order.tx().clusterVersion())) {
+            events.add(event(Kind.ORDER_DISPATCHED).setTrackingNumber(after.trackingNumber));
         }
         for (int index = 0; index < after.refunds.size(); index++) {
             addNews(before, after.refunds.get(index), events);
@@ -146,7 +152,10 @@ public final class Milestones {
             events.add(event(Kind.WAIT_OPENED).setWait(wait.toBuilder().clearDueMillis()));
         } else if (wait.getState() != was.getState() && wait.getState() == Wait.State.PASSED) {
             events.add(event(Kind.WAIT_PASSED)
-                    .setWait(Wait.newBuilder().setTerms(wait.getTerms()).setOpening(wait.getOpening())));
+                    .setWait(Wait.newBuilder()
+                            .setTerms(wait.getTerms())
+                            .setOpening(wait.getOpening())
+                            .setEnd(wait.getEnd())));
         }
     }
 
@@ -180,12 +189,12 @@ public final class Milestones {
         };
     }
 
-    /** A declined order never had a hold. */
+    /** What a declined order voids is a challenge, unless it was its renewal that was declined. */
     private static boolean isReleased(OrderState order) {
-        return order.isFinal()
+        return order.isCalledOff()
                 && order.hold == Hold.NONE
-                && order.reason != Reason.PAYMENT_DECLINED
-                && !skipsPayment(order);
+                && (History.has(order, Outcome.AUTHORIZED)
+                        || (History.has(order, Outcome.HOLD_RELEASED) && order.reason != Reason.PAYMENT_DECLINED));
     }
 
     private static boolean skipsPayment(OrderState order) {

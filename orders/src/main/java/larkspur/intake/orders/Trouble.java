@@ -17,6 +17,10 @@ public record Trouble(
         List<Letter> letters, boolean parkedClean, @Nullable Wish wish, boolean dismissed) {
     static final Trouble NONE = new Trouble(List.of(), false, null, false);
 
+    public boolean hasParkedWork() {
+        return letters.stream().anyMatch(letter -> !letter.getWarns());
+    }
+
     public Trouble withLetters(List<Letter> filed) {
         return new Trouble(filed, parkedClean, wish, dismissed);
     }

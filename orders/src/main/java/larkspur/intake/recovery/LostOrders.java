@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Refund;
-import larkspur.intake.archive.ErasureQueue;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.ErasedCustomers;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -142,7 +142,7 @@ public final class LostOrders {
 
     /** No provider has listed this order, as when they have deleted its calls. */
     public static void bringBack(Transaction tx, OrderRef order, OrderRow copy) {
-        OrderRow archived = ErasureQueue.covers(tx, order)
+        OrderRow archived = ErasedCustomers.covers(tx, order)
                 ? Bytes.decode(OrderRow.parser(), PersonalData.removedFromRow(copy.toByteString()))
                 : copy;
         Subject subject = new Subject(order.key());

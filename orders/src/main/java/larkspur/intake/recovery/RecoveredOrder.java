@@ -40,6 +40,7 @@ import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.Cards;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
 import larkspur.platform.Feature;
@@ -112,6 +113,7 @@ final class RecoveredOrder {
                     .withMayRenew(false);
         });
 
+        Cards.recover(order, ledger.calls());
         if (!stored.isFinal()) {
             RecoveredWaits.takePasses(order, ledger);
         }

@@ -3,8 +3,10 @@ package larkspur.intake.requests;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.CardKeys;
+import larkspur.events.PackedBasket;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.RefusalFence;
+import larkspur.intake.operator.ActionLog;
 import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.v1.Order;
@@ -13,6 +15,8 @@ import larkspur.intake.v1.PaymentWait;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Verb;
+import larkspur.intake.waits.Cards;
 import larkspur.intake.waits.PaymentWaits;
 import larkspur.spi.Transaction;
 
@@ -38,34 +42,40 @@ record CardRequest(Request request) implements OrderChange {
 
     @Override
     public Reply.Builder answer(Transaction tx) {
-        return OrderChange.onOrder(tx, order(), this::answer);
+        return ActionLog.recording(tx, request, Verb.PASS, order(), OrderChange.onOrder(tx, order(), this::answer));
     }
 
     private Reply.Builder answer(StoredOrder order) {
-        Optional<PaymentWait.Card> earlier = PaymentWaits.cardOf(order.state(), request.getActionKey());
-        if (earlier.isPresent()
-                && !order.state().isFinal()
-                && earlier.get().getTokenHash() != CardKeys.hashOf(request.getPaymentToken())) {
-            return Refusals.of(Refusal.KEY_REUSED);
-        }
-        if (earlier.isPresent() || request.getWished()) {
-            return (PaymentWaits.isTryingCard(order.state())
-                            ? Wishes.awaitNote(order)
-                            : Reply.newBuilder().setOrder(order.show()))
-                    .setRepeated(!request.getWished());
+        Optional<PaymentWait.Card> earlier =
+                Cards.find(order.state(), request.getActionKey(), request.getPaymentToken());
+        if (earlier.isPresent()) {
+            return repeat(order, earlier.get());
         }
         if (!PaymentWaits.needsCard(order)) {
             return Refusals.of(Refusal.NO_CARD_NEEDED);
         }
         return RefusalFence.challenge(order.tx(), OrderChange.tryOf(request)).orElseGet(() -> {
-            PaymentWaits.replaceCard(order, request.getActionKey(), request.getPaymentToken());
+            PaymentWaits.replaceCard(order, request.getActionKey(), request.getPaymentToken(), request.getBy());
             return Wishes.awaitNote(order);
         });
+    }
+
+    private Reply.Builder repeat(StoredOrder order, PaymentWait.Card card) {
+        if (!order.state().isFinal() && card.getTokenHash() != CardKeys.hashOf(request.getPaymentToken())) {
+            return Refusals.of(Refusal.KEY_REUSED);
+        }
+        return switch (Cards.outcomeOf(order.state(), card)) {
+            case UNDECIDED -> Wishes.awaitNote(order).setRepeated(!request.getWished());
+            case TRIED -> Reply.newBuilder().setOrder(order.show()).setRepeated(!request.getWished());
+            case NEVER_TRIED -> Refusals.of(Refusal.NO_CARD_NEEDED);
+        };
     }
 
     /** Only the order's row has the keys of its cards. */
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
-        return archived.getWaitsCount() > 0 ? Optional.empty() : Optional.of(Refusals.of(Refusal.NO_CARD_NEEDED));
+        boolean mayHaveCards = PackedBasket.of(archived.getBasket()).checkout() != null
+                || !PackedBasket.hasLines(archived.getBasket());
+        return mayHaveCards ? Optional.empty() : Optional.of(Refusals.of(Refusal.NO_CARD_NEEDED));
     }
 }

@@ -31,7 +31,7 @@ final class Bookings {
             return;
         }
         Message news = Objects.requireNonNull(work.cause());
-        if (Waits.holdBack(order, news, booked.holdExpiresAt())) {
+        if (Waits.holdBack(order, news, booked)) {
             return;
         }
         // Fresh news may have overtaken payment's, and news that was set aside may be older than a renewal.

@@ -104,6 +104,7 @@ public final class OperatorCommands {
     /** Short of a refused dispatch, a confirmed order's letter from shipping has no bearing on its capture, and the replay that clears it would charge the card. */
     private static List<Letter> lettersToDismiss(OrderState order) {
         return order.trouble.letters().stream()
+                .filter(letter -> !letter.getWarns())
                 .filter(letter -> order.status != Status.CONFIRMED
                         || letter.getStep() != Step.SHIPPING
                         || Dispatches.isRefusal(order, letter))

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.events.Decision;
 import larkspur.events.Events;
@@ -56,6 +57,7 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.Cards;
 import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.Shortages;
 import larkspur.intake.waits.Waits;
@@ -118,7 +120,7 @@ public final class OrderSaga {
         on(StockPartlyReserved.class, (order, part) -> reserved(order, part.holdExpiresAt(), part.shortLines()));
         reactions.on(ShipmentBooked.class, Bookings::booked);
         reactions.on(PaymentCaptured.class, (work, _) -> captured(work));
-        on(DispatchAnswered.class, Dispatches::answered);
+        onInsisted(DispatchAnswered.class, _ -> Step.SHIPPING, Dispatches::answered);
 
         on(PaymentDeclined.class, PaymentWaits::declined);
         on(ShopperNeeded.class, PaymentWaits::shopperNeeded);
@@ -128,11 +130,14 @@ public final class OrderSaga {
             advance(order, new Fact.OutOfStock());
         });
         on(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
-        onFresh(HoldReleased.class, (order, _) -> advance(order, new Fact.HoldReleased()));
+        onFresh(HoldReleased.class, (order, release) -> {
+            Cards.tried(order, release.card());
+            advance(order, release.foundNone() ? new Fact.NothingHeld() : new Fact.HoldReleased());
+        });
 
-        on(Noted.class, Notes::taken);
-        on(RefundAnswered.class, Refunds::answered);
-        on(ShipmentNoted.class, Shipments::noted);
+        onInsisted(Noted.class, noted -> noted.atWarehouse() ? Step.SHIPPING : Step.PAYMENT, Notes::taken);
+        onInsisted(RefundAnswered.class, _ -> Step.PAYMENT, Refunds::answered);
+        onInsisted(ShipmentNoted.class, _ -> Step.SHIPPING, Shipments::noted);
 
         reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
         onFresh(StepDelayed.class, (order, delay) -> {
@@ -232,6 +237,15 @@ public final class OrderSaga {
         reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
     }
 
+    /** For the answer to a call that a step makes until it has one. */
+    private <E extends OrderEvent> void onInsisted(
+            Class<E> type, Function<E, Step> caller, BiConsumer<StoredOrder, E> handler) {
+        on(type, (order, answer) -> {
+            DeadLetters.removeWarning(order, caller.apply(answer));
+            handler.accept(order, answer);
+        });
+    }
+
     /** For an event that a replay makes stale. A void from before one, say, tells nothing of the call that the replay makes. */
     private <E extends OrderEvent> void onFresh(Class<E> type, BiConsumer<StoredOrder, E> handler) {
         reactions.on(type, (work, event) -> {
@@ -305,6 +319,10 @@ public final class OrderSaga {
 
     private static void followUpParked(OrderWork work, FollowUpParked parked) {
         StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (parked.insists()) {
+            DeadLetters.warn(order, parked.step(), parked.error());
+            return;
+        }
         if (parked.holdLapsed() && Replays.mayPayUnasked(order)) {
             Replays.payUnasked(order);
             return;

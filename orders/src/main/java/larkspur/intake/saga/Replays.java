@@ -118,7 +118,7 @@ public final class Replays {
                         && Holds.hasExpired(Holds.latestDeadline(state.holdExpiresAt), order.providerMillis()));
         return expired
                 && state.charge == Charge.CHARGING
-                && state.trouble.letters().isEmpty()
+                && !state.trouble.hasParkedWork()
                 && !state.holdReplaced
                 && !History.has(state, Outcome.CAPTURE_FAILED);
     }
@@ -135,7 +135,7 @@ public final class Replays {
     static boolean mayRenew(StoredOrder order) {
         OrderState state = order.state();
         return (state.replays.mayRenew() || (state.waits.getMayRenew() && state.isUndecided()))
-                && order.state().trouble.letters().isEmpty();
+                && !state.trouble.hasParkedWork();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */

@@ -20,7 +20,6 @@ import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.feed.Partitioning;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.keys.DatedKeys;
-import larkspur.intake.keys.KeySearches;
 import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Baskets;

@@ -45,11 +45,24 @@ public record AmendingPass(PassWait request) {
         return receipt.setDigest(digest(rest.build())).build();
     }
 
-    boolean isPartOf(Amendment amendment) {
+    /** How this pass compares with those that have amended the order. */
+    enum Match {
+        SAME,
+        /** An erasure or a restore has taken the address, so nobody can tell whether that is the same too. */
+        SAME_BUT_FOR_ADDRESS,
+        NONE
+    }
+
+    Match match(Amendment amendment) {
         Amendment.Receipt own = receipt();
-        return amendment.getReceiptsList().stream()
-                .anyMatch(kept -> kept.getDigest() == own.getDigest()
-                        && (kept.getAddressDigest() == 0 || kept.getAddressDigest() == own.getAddressDigest()));
+        if (amendment.getReceiptsList().contains(own)) {
+            return Match.SAME;
+        }
+        return amendment
+                        .getReceiptsList()
+                        .contains(own.toBuilder().clearAddressDigest().build())
+                ? Match.SAME_BUT_FOR_ADDRESS
+                : Match.NONE;
     }
 
     /** What the order would be after this pass. */

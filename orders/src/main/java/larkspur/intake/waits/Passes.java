@@ -12,7 +12,6 @@ import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Authorship;
-import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
@@ -26,6 +25,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
+import larkspur.intake.waits.AmendingPass.Match;
 
 /** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
 public final class Passes {
@@ -37,11 +37,10 @@ public final class Passes {
         // The timer may be behind.
         Timeouts.endDueWaits(order);
         Wait wait = named(request.getName(), order.state().waits.getWaitsList()).orElse(null);
-        // This very request has let the order go on, so a cancellation that has come since must not make it a refusal.
-        if (wait != null && whole.getWished() && wait.getState() == Wait.State.PASSED) {
-            return accepted(request, order.show());
-        }
-        if (wait == null || order.state().isFinal() || WaitLists.isHidden(wait)) {
+        if (wait == null
+                || wait.getState() == Wait.State.PASSED
+                || order.state().isFinal()
+                || WaitLists.isHidden(wait)) {
             return outcome(request, order.show()).setRepeated(!whole.getWished());
         }
         // Each amendment builds on the one before, and a shortage is judged by the latest.
@@ -49,9 +48,7 @@ public final class Passes {
         if (wait.getAwaitsNote() || order.state().wishes(Decision.CANCELLED) || followsAnAmendment) {
             return Wishes.awaitNote(order).setRepeated(!whole.getWished());
         }
-        if (wait.getState() == Wait.State.PASSED) {
-            return outcome(request, order.show()).setRepeated(!whole.getWished());
-        }
+
         if (isJudged(request)) {
             AmendingPass amending = new AmendingPass(request);
             Optional<Reply.Builder> refusal =
@@ -83,20 +80,15 @@ public final class Passes {
         // An order that a restore has brought back without its basket has lost its waits too.
         boolean passed =
                 wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
-        // A refusal would deny an amendment that the order shows. After a change of leader, even its own request comes
-        // as a repeat.
-        boolean amended = request.hasAmendment()
-                && new AmendingPass(request).isPartOf(order.getAmendment())
-                && !Baskets.lacksAddress(order.getAmendment());
-        return passed && (amended || order.getStatus() != Status.CANCELLED)
-                ? accepted(request, order)
-                : Refusals.of(Refusal.WAIT_CLOSED);
-    }
-
-    private static Reply.Builder accepted(PassWait request, Order order) {
-        return request.hasAmendment() && !new AmendingPass(request).isPartOf(order.getAmendment())
-                ? Refusals.of(Refusal.WAIT_PASSED)
-                : Reply.newBuilder().setOrder(order);
+        if (!passed) {
+            return Refusals.of(Refusal.WAIT_CLOSED);
+        }
+        // What has become of the order since does not matter, so a repeat gets the first answer.
+        return switch (request.hasAmendment() ? new AmendingPass(request).match(order.getAmendment()) : Match.SAME) {
+            case SAME -> Reply.newBuilder().setOrder(order);
+            case SAME_BUT_FOR_ADDRESS -> Refusals.of(Refusal.WAIT_PASSED).setAddressNotKept(true);
+            case NONE -> Refusals.of(order.getStatus() == Status.CANCELLED ? Refusal.WAIT_CLOSED : Refusal.WAIT_PASSED);
+        };
     }
 
     static void pass(StoredOrder order, Wait wait, Pass pass) {

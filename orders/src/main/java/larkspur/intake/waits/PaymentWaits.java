@@ -5,9 +5,7 @@ import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
-import larkspur.events.CardKeys;
 import larkspur.events.OrderEvent.CardReplaced;
 import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ResumeWanted;
@@ -16,6 +14,7 @@ import larkspur.events.PackedBasket;
 import larkspur.events.v1.Checkout;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
+import larkspur.intake.orders.Authorship;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -24,6 +23,7 @@ import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Pass;
 import larkspur.intake.v1.PaymentWait;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
 import larkspur.spi.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,7 @@ public final class PaymentWaits {
     private PaymentWaits() {}
 
     public static void shopperNeeded(StoredOrder order, ShopperNeeded needed) {
+        Cards.tried(order);
         if (!isAtPayment(order.state())) {
             return;
         }
@@ -73,6 +74,7 @@ public final class PaymentWaits {
     }
 
     public static void declined(StoredOrder order, PaymentDeclined decline) {
+        Cards.tried(order);
         Checkout checkout = isAtPayment(order.state()) ? checkoutOf(order) : null;
         if (checkout != null && triesLeft(order, checkout) > 0) {
             open(
@@ -110,22 +112,12 @@ public final class PaymentWaits {
         return needs(order.state(), Wait.Need.PAYMENT_TOKEN) && order.state().isUndecided();
     }
 
-    public static void replaceCard(StoredOrder order, long key, String token) {
-        end(order, Wait.State.PASSED, "");
-        change(order, payment -> payment.addCardsBuilder().setKey(key).setTokenHash(CardKeys.hashOf(token)));
+    public static void replaceCard(StoredOrder order, long key, String token, String by) {
+        Authorship.record(order, Verb.PASS, NAME, by);
+        end(order, Wait.State.PASSED, by);
+        Cards.add(order, key, token);
         order.apply(new Fact.ShopperAwaited(""));
         order.publish(new CardReplaced(token));
-    }
-
-    public static Optional<PaymentWait.Card> cardOf(OrderState order, long key) {
-        return order.waits.getPayment().getCardsList().stream()
-                .filter(card -> card.getKey() == key)
-                .findFirst();
-    }
-
-    /** Whether a new card's authorization has no outcome yet. */
-    public static boolean isTryingCard(OrderState order) {
-        return order.isMoving() && isAtPayment(order);
     }
 
     public static @Nullable Checkout checkoutOf(StoredOrder order) {
@@ -147,9 +139,7 @@ public final class PaymentWaits {
         if (state.awaitsShopper() && (state.step != Step.PAYMENT || state.status == Status.STUCK)) {
             end(order, state.hasBeenAuthorized() ? Wait.State.PASSED : Wait.State.CLOSED, "");
         }
-        if (state.isFinal() && state.waits.hasPayment()) {
-            change(order, payment -> payment.getCardsBuilderList().forEach(PaymentWait.Card.Builder::clearTokenHash));
-        }
+        Cards.follow(order);
     }
 
     /** The next moment at which {@link #onTime} has work, or 0. */

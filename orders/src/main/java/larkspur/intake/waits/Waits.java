@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import larkspur.events.OrderEvent.BookingWanted;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.ReservationWanted;
+import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.v1.Step;
 import larkspur.events.v1.WaitTerms;
 import larkspur.intake.feed.Partitioning;
@@ -17,9 +18,11 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Pass;
+import larkspur.intake.v1.PaymentWait;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Wait;
 import larkspur.intake.v1.WaitList;
+import larkspur.platform.Feature;
 import larkspur.spi.Bytes;
 import larkspur.spi.Message;
 import larkspur.spi.v1.Envelope;
@@ -73,19 +76,26 @@ public final class Waits {
     }
 
     /** Sets the booking's event aside if the order must wait before its confirmation, and returns whether it must. */
-    public static boolean holdBack(StoredOrder order, Message booked, long holdExpiresAt) {
+    public static boolean holdBack(StoredOrder order, Message news, ShipmentBooked booked) {
         if (!order.state().awaitsRelease(Step.DONE)) {
             return false;
         }
         order.apply(new Fact.Reached(Step.SHIPPING));
+        showBooking(order, booked.trackingNumber());
         order.change(state -> {
             state.waits = state.waits.toBuilder()
-                    .setBooking(booked.setAside().toByteString())
+                    .setBooking(news.setAside().toByteString())
                     .build();
-            state.holdExpiresAt = state.holdExpiresAt == 0 ? holdExpiresAt : state.holdExpiresAt;
+            state.holdExpiresAt = state.holdExpiresAt == 0 ? booked.holdExpiresAt() : state.holdExpiresAt;
         });
         proceed(order);
         return true;
+    }
+
+    static void showBooking(StoredOrder order, String trackingNumber) {
+        if (Feature.EARLY_BOOKINGS.isOnAt(order.tx().clusterVersion())) {
+            order.apply(new Fact.Booked(trackingNumber));
+        }
     }
 
     /** The step at which a cancellation must enter, so that it can't overtake the last event by which intake has started one. */
@@ -103,6 +113,9 @@ public final class Waits {
         WaitList.Builder erased = list.toBuilder();
         if (list.hasAmendment()) {
             erased.setAmendment(Amendments.withoutAddress(list.getAmendment()));
+        }
+        if (list.hasPayment()) {
+            erased.getPaymentBuilder().getCardsBuilderList().forEach(PaymentWait.Card.Builder::clearTokenHash);
         }
         erased.getWaitsBuilderList().forEach(wait -> wait.getEndBuilder().clearNote());
         return erased.build();

@@ -68,6 +68,12 @@ public enum Feature {
     RESUMED_AGES(7),
     /** An outage that is heard of late counts only for the orders that were there. An earlier release would show the others higher versions. */
     LATE_OUTAGES(7),
+    /** A card says whether it has been tried, and a dead letter whether its call is still being made. An earlier release would leave both as they were. */
+    RECORDED_OUTCOMES(7),
+    /** An order shows its booking while it waits before its confirmation. An earlier release would add the booking to its history again. */
+    EARLY_BOOKINGS(7),
+    /** The feed tells of a dispatch that brings the tracking number. */
+    DISPATCH_EVENTS(7),
 
     /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
     LATE_SPLIT_COUNTS(6),

@@ -204,6 +204,10 @@ final class Clients {
                                 : null));
     }
 
+    boolean hasHadATwin() {
+        return !twin.equals(fleet);
+    }
+
     private Address anyAddress() {
         Fleet cluster = twinsShare > 0 && dice.chance(twinsShare) ? twin : fleet;
         return new Address(cluster, dice.pick(cluster.inService()));

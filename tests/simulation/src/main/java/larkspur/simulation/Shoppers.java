@@ -118,6 +118,7 @@ final class Shoppers {
     /** From now on many orders have waits. */
     void askForWaits() {
         reviewers = Optional.of(new Reviewers(loop, dice, clients, () -> placing));
+        new WaitListings(loop, clients, () -> placing).start();
     }
 
     /** From now on many passes amend their orders, and many orders take what is in stock. */

@@ -255,7 +255,7 @@ class AmendmentsTest {
                             SeenOrder::getTotal,
                             seen -> seen.getAmended().hasShipTo())
                     .containsExactly(status, AMENDED_TOTAL, !moves);
-            assertThat(pass(shop, order, asked).getHttpStatus()).isEqualTo(status.equals("confirmed") ? 202 : 409);
+            assertThat(pass(shop, order, asked).getProblem()).isEqualTo(moves ? "address_not_kept" : "");
         });
     }
 
@@ -315,6 +315,20 @@ class AmendmentsTest {
 
             assertThat(call(shop, "authorize").getAmount()).isEqualTo(AMENDED_TOTAL);
             shop.intervene("cancel", order);
+        });
+    }
+
+    @Test
+    void aPassWithAnotherAddressGetsNo202OnceTheFirstIsErased() {
+        Shop.run(shop -> {
+            SeenOrder order = place(shop, waiting(shop, "shipping"));
+            pass(shop, order, fewer().setShipTo(elsewhere()));
+            shop.awaitRest();
+            shop.decide(Clients.erasing(order.getCustomer()));
+
+            assertThat(pass(shop, order, fewer().setShipTo(elsewhere().setName("Another")))
+                            .getProblem())
+                    .isEqualTo("address_not_kept");
         });
     }
 

@@ -5,6 +5,7 @@ import static larkspur.simulation.Checkouts.waking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -12,6 +13,7 @@ import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Payments that need their shoppers. */
@@ -293,6 +295,64 @@ class CheckoutTest {
 
             assertThat(tokensTried(shop)).containsExactly("tok_challenge_fail", "tok_new");
             shop.intervene("cancel", order);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"void, no_card_needed", "authorize, ''"})
+    void aCardThatRacesACancellationGets202OnlyIfItWasTried(String slow, String problem) {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_fail", 2);
+            shop.world.providers.put(
+                    Provider.PAYMENT, "settings", "{'latency_ms':{'%s':{'p50':900,'p99':900}}}".formatted(slow));
+            shop.decide(waking(order));
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            List<Exchange> answers = new ArrayList<>();
+            shop.world.clients.shop(givingCard(order, "a", "tok_new"), answers::add);
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            shop.intervene("cancel", order);
+            shop.awaitRest();
+
+            assertThat(tokensTried(shop).contains("tok_new")).isEqualTo(problem.isEmpty());
+            assertThat(answers).extracting(Exchange::getProblem).containsExactly(problem);
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getProblem())
+                    .isEqualTo(problem);
+        });
+    }
+
+    @Test
+    void aCardThatARestoreLeavesUntriedIsRefused() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            shop.fail("refuse authorize");
+            assertThat(shop.askOnce(givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(503);
+
+            restoreWithoutAReplay(shop, shop.world.backups.take());
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getProblem())
+                    .isEqualTo("no_card_needed");
+        });
+    }
+
+    @Test
+    void aCardThatARestoreHasLostAndTheProviderHasTriedIsNotRefused() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse reserve");
+            shop.decide(givingCard(order, "a", "tok_new"));
+
+            restoreWithoutAReplay(shop, copy);
+
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+            requireThatAReplayPays(shop, order);
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+            assertThat(shop.decide(givingCard(order, "b", "tok_other")).getProblem())
+                    .isEqualTo("no_card_needed");
         });
     }
 

@@ -232,13 +232,16 @@ final class Topic implements Plant {
     }
 
     private String ending(SeenOrder order) {
-        String released = order.getHold().equals("none") ? " payment_released" : "";
+        String released = !order.getHold().equals("none")
+                ? ""
+                : wasAuthorized(order) ? " payment_released" : wasChallenged(order) ? "( payment_released)?" : "";
         String rejected = WAITS + " order_rejected";
         return switch (order.getStatus() + " " + order.getReason()) {
             case "confirmed " ->
                 RESERVED + WAITS + " order_confirmed( payment_capture_failed)*"
                         + (order.getCharge().equals("charged") ? " payment_captured" : " payment_capture_failed");
-            case "rejected payment_declined" -> rejected;
+            case "rejected payment_declined" ->
+                "(" + rejected + "|(" + AUTHORIZED + "|" + RESERVED + ")" + rejected + released + ")";
             case "rejected out_of_stock" -> wasAuthorized(order) ? AUTHORIZED + rejected + released : rejected;
             case "rejected undeliverable" -> RESERVED + rejected + released;
             case "cancelled ", "cancelled wait_timed_out" ->
@@ -248,9 +251,17 @@ final class Topic implements Plant {
     }
 
     private boolean wasAuthorized(SeenOrder order) {
+        return hadVerdict(order, "authorized");
+    }
+
+    private boolean wasChallenged(SeenOrder order) {
+        return hadVerdict(order, "action_required");
+    }
+
+    private boolean hadVerdict(SeenOrder order, String result) {
         return providers.calls().stream()
                 .anyMatch(call -> call.getOrder().equals(order.getId())
-                        && call.getResult().equals("authorized"));
+                        && call.getResult().equals(result));
     }
 
     private void take(List<FeedEvent> events, Loop sender, Consumer<Sink.Outcome> then) {

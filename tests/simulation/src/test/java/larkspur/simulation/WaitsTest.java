@@ -84,6 +84,25 @@ class WaitsTest {
     }
 
     @Test
+    void anOrderThatWaitsBeforeItsConfirmationShowsItsBookingWithItsTime() {
+        run(shop -> {
+            SeenOrder order = place(shop, "confirm", LONG, "cancel");
+            JsonNode waiting = shop.get(Clients.pathOf(order));
+            assertThat(waiting.at("/history/2/outcome").asString("")).isEqualTo("booked");
+            assertThat(waiting.path("tracking_number").isString()).isTrue();
+            shop.idle(10);
+
+            pass(shop, order);
+            shop.awaitRest();
+
+            JsonNode history = shop.get(Clients.pathOf(order)).path("history");
+            assertThat(history.findValuesAsString("outcome"))
+                    .containsExactly("authorized", "reserved", "booked", "captured");
+            assertThat(history.path(2)).isEqualTo(waiting.at("/history/2"));
+        });
+    }
+
+    @Test
     void aPassMayComeBeforeItsWaitOpens() {
         run(shop -> {
             shop.fail("refuse reserve");
@@ -153,7 +172,7 @@ class WaitsTest {
 
             assertThat(state(shop.read(order))).isEqualTo("passed");
             assertThat(answers).extracting(Exchange::getHttpStatus).containsExactly(202);
-            assertThat(pass(shop, order).getProblem()).isEqualTo("wait_closed");
+            assertThat(pass(shop, order).getHttpStatus()).isEqualTo(202);
         });
     }
 

@@ -1,5 +1,6 @@
 package larkspur.verify.checks;
 
+import static java.util.function.Predicate.not;
 import static larkspur.verify.checks.Promise.P34;
 
 import java.util.List;
@@ -103,11 +104,11 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                 .map(seen -> Words.of(seen) + ", although its shopper had time left after " + Words.of(last));
     }
 
-    /** A card is answered once its authorization has an outcome, or the order can't go on. */
+    /** A card gets 202 once its authorization has an outcome, or once the order has been stuck with it. */
     private Optional<String> forgottenCard() {
         return order.changes().stream()
                 .filter(change -> change.getRead().hasCard()
-                        && change.getOrdersList().stream().anyMatch(Checkouts::wentOn))
+                        && change.getOrdersList().stream().anyMatch(not(this::mayHaveBeenStuck)))
                 .filter(change -> authorizations().stream()
                         .noneMatch(call -> call.getPaymentToken()
                                 .equals(change.getRead().getCard().getPaymentToken())))
@@ -115,8 +116,14 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                 .map(change -> Words.of(change) + " gave a card that was accepted and never tried");
     }
 
-    private static boolean wentOn(SeenOrder answer) {
-        return answer.getStatus().equals("confirmed")
-                || (answer.getStatus().equals("pending") && !answer.getStep().equals("payment"));
+    /** A repeat gets the first answer, also once the stuck order has ended. */
+    private boolean mayHaveBeenStuck(SeenOrder answer) {
+        if (answer.getStatus().equals("stuck") || answer.getStatus().equals("replaying")) {
+            return true;
+        }
+        return (answer.getStatus().equals("cancelled") || answer.getStatus().equals("rejected"))
+                && order.states().stream()
+                        .anyMatch(state -> !state.first().isFinal()
+                                && !state.order().getReason().isEmpty());
     }
 }

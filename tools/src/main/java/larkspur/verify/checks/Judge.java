@@ -51,6 +51,7 @@ public final class Judge {
             Settling.check(order, own, findings);
             Cancellations.check(order, findings);
             Waits.check(order, own, findings);
+            OpenWaits.check(order, own, findings);
             Amendments.check(order, own, findings);
             Refunds.check(order, own, findings);
             Shipments.check(order, terms, findings);

@@ -56,6 +56,7 @@ final class Waiting {
         }
     }
 
+    /** {@link OpenWaits} judges an order that stands at a wait. */
     private static boolean isSilent(State state, Terms terms) {
         return !state.first().hasOpenWait()
                 && terms.before(

@@ -94,12 +94,25 @@ final class Waits {
                         request.getOrdersList().stream()
                                 .flatMap(shown -> named(new Sighting(shown, request), wait).stream())
                                 .anyMatch(shown -> !isPassed(shown));
-                    case 409 -> !Amendments.isRefused(request) && end != null && !end.isCalledOff();
+                    case 409 -> !Amendments.isRefused(request) && end != null && !mayBeRefused(request, end, wait);
                     default -> request.getProblem().equals("no_such_wait");
                 })
                 .findFirst()
                 .map(request ->
                         "%s to pass it was wrongly answered %d".formatted(Words.of(request), request.getHttpStatus()));
+    }
+
+    /** A recovery can show a wait as passed whose pass came too late. */
+    private static boolean mayBeRefused(Exchange pass, Sighting end, Contents.Wait wait) {
+        boolean recovered = Recoveries.timelineIn(end.order()) > 0;
+        if (pass.getProblem().equals("address_not_kept")) {
+            return pass.getRead().getAmendment().hasShipTo()
+                    && (recovered || end.order().getErased() || end.order().getMayBeErased());
+        }
+        return end.isCalledOff()
+                && (recovered
+                        || pass.getRead().hasAmendment()
+                        || named(end, wait).filter(Waits::isPassed).isEmpty());
     }
 
     private static boolean isBefore(long micros, long passable, Terms terms) {
@@ -121,7 +134,7 @@ final class Waits {
     }
 
     /** The earliest that it can time out. It opens once the step before it is done, and the nodes count whole milliseconds. */
-    private static long timeoutMicros(OrderEvidence order, Contents.Wait wait) {
+    static long timeoutMicros(OrderEvidence order, Contents.Wait wait) {
         int before = PLACES.indexOf(wait.getBefore()) - 1;
         LongStream opened = before < 0 || (before == 0 && order.isFree())
                 ? Stream.ofNullable(order.origin())

@@ -1,11 +1,13 @@
-package larkspur.intake.keys;
+package larkspur.intake.storefront;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import larkspur.intake.archive.ArchiveLookups;
+import larkspur.intake.keys.ClientKeys;
+import larkspur.intake.keys.DatedKeys;
+import larkspur.intake.keys.KeyEpochs;
 import larkspur.intake.orders.Refusals;
-import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.KeySearch;
