@@ -1,18 +1,17 @@
 package larkspur.intake.changes;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Optional;
-import larkspur.events.v1.Refund;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Withholding;
+import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Refusal;
-import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 
 /** The parts of an order that an erasure removes: the address, the return URL, all metadata, the refunds' reasons, the notes of passes, and the payment token's digest. */
@@ -30,8 +29,9 @@ public final class PersonalData {
     }
 
     public static void erase(StoredOrder order) {
-        if (!order.state().erased) {
-            remove(order);
+        boolean wasErased = order.state().erased;
+        remove(order);
+        if (!wasErased) {
             ErasureNotes.ask(order);
         }
     }
@@ -40,37 +40,46 @@ public final class PersonalData {
         if (!order.state().erased) {
             order.change(state -> {
                 state.erased = true;
-                state.refunds = removedFrom(state.refunds);
-                state.waits = Waits.withoutNotes(state.waits);
+                ErasedParts.clearIn(state);
             });
             ClientKeys.forgetContent(order.tx(), order.ref(), order.state().keyDigest);
+        } else if (hasLeftovers(Tables.ORDERS.getOrEmpty(order.tx(), order.ref().key()))) {
+            // The state never has them, so writing it is enough. The archive tells its copies apart by their versions.
+            order.change(state -> state.version++);
         }
     }
 
+    /** Whether an erasure has taken the order. Only {@link #isClean} tells whether that has left nothing. */
     public static boolean isErased(ByteString row) {
         return Bytes.decode(OrderRow.parser(), row).getErased();
+    }
+
+    /** Whether an erasure would leave the row as it is. */
+    public static boolean isClean(ByteString encoded) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), encoded);
+        return row.getErased() && !hasLeftovers(row);
+    }
+
+    /** An earlier release erases only the fields that it knows, and marks the order as erased all the same. */
+    private static boolean hasLeftovers(OrderRow row) {
+        return row.getErased() && !erased(row).build().equals(row);
     }
 
     /** An archived row as {@link #erase} would leave it. A restored shard may read this one, so its version rises too. */
     public static ByteString removedFromRow(ByteString encoded) {
         OrderRow row = Bytes.decode(OrderRow.parser(), encoded);
-        if (row.getErased()) {
-            return encoded;
-        }
+        OrderRow.Builder erased = erased(row);
+        return erased.build().equals(row)
+                ? encoded
+                : erased.setVersion(row.getVersion() + 1).build().toByteString();
+    }
+
+    private static OrderRow.Builder erased(OrderRow row) {
         OrderRow.Builder erased = row.toBuilder()
                 .setBasket(Baskets.withoutPersonalData(row.getBasket()))
                 .clearRefunds()
-                .addAllRefunds(removedFrom(row.getRefundsList()))
-                .setErased(true)
-                .setVersion(row.getVersion() + 1);
-        return (row.hasWaits() ? erased.setWaits(Waits.withoutNotes(row.getWaits())) : erased)
-                .build()
-                .toByteString();
-    }
-
-    public static List<Refund> removedFrom(List<Refund> refunds) {
-        return refunds.stream()
-                .map(refund -> refund.toBuilder().clearReason().clearMetadata().build())
-                .toList();
+                .addAllRefunds(ErasedParts.removedFrom(row.getRefundsList()))
+                .setErased(true);
+        return row.hasWaits() ? erased.setWaits(ErasedParts.removedFrom(row.getWaits())) : erased;
     }
 }

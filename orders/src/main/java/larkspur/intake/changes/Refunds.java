@@ -16,6 +16,7 @@ import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Authorship;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.RefundLists;
 import larkspur.intake.orders.Refusals;
@@ -211,12 +212,12 @@ public final class Refunds {
         Optional<Refund> known = RefundLists.find(before, later.getId());
         Refund refund = known.map(old -> RefundKeys.updated(old, later)).orElse(later);
         known.ifPresentOrElse(old -> after.set(before.indexOf(old), refund), () -> after.add(refund));
-        order.change(state -> state.refunds = state.erased ? PersonalData.removedFrom(after) : after);
+        order.change(state -> state.refunds = state.erased ? ErasedParts.removedFrom(after) : after);
         return refund;
     }
 
     private static void ask(StoredOrder order, Refund refund) {
-        order.publish(new RefundWanted(PersonalData.removedFrom(List.of(refund)).getFirst(), order.currency()));
+        order.publish(new RefundWanted(ErasedParts.removedFrom(List.of(refund)).getFirst(), order.currency()));
     }
 
     private static long left(OrderState state) {

@@ -109,7 +109,7 @@ public final class Erasures {
                 && (step.hasTimeline()
                         || step.getEdition() == Tables.CATALOG.get(tx).getEdition());
         for (Copy copy : step.getArchivedList()) {
-            if (!PersonalData.isErased(copy.getRow()) && !recallAndErase(tx, step, copy)) {
+            if (!PersonalData.isClean(copy.getRow()) && !recallAndErase(tx, step, copy)) {
                 break;
             }
             step.setFrom(Bytes.next(copy.getKey())).setHasOrders(true);

@@ -32,11 +32,11 @@ public final class ListedOrders {
         Tables.LATE_EVENTS.put(tx, order.key(), waiting.build());
     }
 
-    static Optional<OrderRef> firstAwaitingArchive(Transaction tx) {
+    static Optional<OrderRef> firstAwaitingArchive(Transaction tx, ByteString prefix) {
         List<OrderRef> first = new ArrayList<>();
         Tables.LATE_EVENTS.scan(
                 tx,
-                ByteString.EMPTY,
+                prefix,
                 ByteString.EMPTY,
                 (order, waiting) -> !(waiting.hasListed() && first.add(new OrderRef(order))));
         return first.stream().findFirst();

@@ -14,6 +14,7 @@ import larkspur.intake.changes.PersonalData;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.Baskets;
 import larkspur.intake.orders.ErasedCustomers;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderLayout;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
@@ -24,7 +25,6 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
-import larkspur.intake.waits.Waits;
 import larkspur.spi.Bytes;
 import larkspur.spi.Subject;
 import larkspur.spi.Transaction;
@@ -51,19 +51,30 @@ public final class LostOrders {
         try {
             StoredOrder order = StoredOrder.get(tx, ref);
             if (gotBasket) {
-                boolean wasAmended = order.state().waits.hasAmendment();
-                // It may have been shown without its basket.
-                order.change(state -> {
-                    state.version++;
-                    state.waits = state.erased ? Waits.withoutNotes(archived.getWaits()) : archived.getWaits();
-                    if (wasAmended || state.waits.hasAmendment()) {
-                        state.total = archived.getTotal();
-                    }
-                });
+                takeTerms(order, archived);
             }
             takeChanges(order, archived);
         } catch (UnreadableException _) {
             // It is shown to nobody, and must not hold up the search.
+        }
+    }
+
+    /** Takes what goes with a basket. A provider that has deleted the order's calls has named neither its key nor its claims. */
+    private static void takeTerms(StoredOrder order, OrderRow archived) {
+        Transaction tx = order.tx();
+        OrderState copy = OrderLayout.stateIn(archived, new Subject(order.ref().key()));
+        ByteString key = order.state().keyDigest.isEmpty()
+                ? ClientKeys.recallLost(tx, order.ref(), archived.getKeyDigest())
+                : order.state().keyDigest;
+        // It may have been shown without its basket.
+        order.change(state -> {
+            state.version++;
+            state.waits = state.erased && copy.hasWaitList() ? ErasedParts.removedFrom(copy.waits) : copy.waits;
+            state.total = copy.total;
+            state.keyDigest = key;
+        });
+        if (order.status() == Status.CONFIRMED) {
+            Claims.take(tx, order.ref(), PackedBasket.of(archived.getBasket()).claims());
         }
     }
 
@@ -84,7 +95,7 @@ public final class LostOrders {
         if (!refunds.equals(before.refunds) || !shipments.equals(before.shipments)) {
             enterTimeline(order);
             order.change(state -> {
-                state.refunds = state.erased ? PersonalData.removedFrom(refunds) : refunds;
+                state.refunds = state.erased ? ErasedParts.removedFrom(refunds) : refunds;
                 state.shipments = shipments;
             });
         }
@@ -142,7 +153,7 @@ public final class LostOrders {
 
     /** No provider has listed this order, as when they have deleted its calls. */
     public static void bringBack(Transaction tx, OrderRef order, OrderRow copy) {
-        OrderRow archived = ErasedCustomers.covers(tx, order)
+        OrderRow archived = copy.getErased() || ErasedCustomers.covers(tx, order)
                 ? Bytes.decode(OrderRow.parser(), PersonalData.removedFromRow(copy.toByteString()))
                 : copy;
         Subject subject = new Subject(order.key());

@@ -154,8 +154,9 @@ public final class OrderRecovery implements RecoveryRules {
         StoredRecovery recovery = RecoveryRow.read(tx);
         boolean wentOn = forward && !((recovery.getRestartsStreams() || recovery.getResumed()) && isStored(tx, order));
         UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || wentOn));
-        if (Stream.of(Operation.REFUND, Operation.VOID, Operation.UNBOOK)
-                .anyMatch(operation -> operation.word().equals(call.operation()))) {
+        boolean isUndo = Stream.of(Operation.VOID, Operation.UNBOOK)
+                .anyMatch(operation -> operation.word().equals(call.operation()));
+        if (isUndo || Operation.REFUND.word().equals(call.operation())) {
             takeForLostChanges(tx, order);
         }
         String digest = call.clientKeyDigest();
@@ -174,6 +175,10 @@ public final class OrderRecovery implements RecoveryRules {
                 bringBack(tx, order, call.amount(), call.currency(), key);
             }
             claimKeyNowOrLater(tx, order, key);
+        } else if (isUndo && !call.currency().isEmpty() && !isStored(tx, order)) {
+            // The note of an erasure outlasts the order's other calls, and has its total but not its key.
+            UndecidedOrders.take(
+                    tx, order, note -> note.setListedTotal(call.amount()).setListedCurrency(call.currency()));
         }
     }
 
@@ -344,7 +349,7 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public Optional<Unfinished> findUnfinished(Transaction tx, ByteString from, long throughStamp) {
-        Optional<OrderRef> listed = ListedOrders.firstAwaitingArchive(tx);
+        Optional<OrderRef> listed = ListedOrders.firstAwaitingArchive(tx, ByteString.EMPTY);
         if (listed.isPresent()) {
             return Optional.of(new Unfinished(from, listed.get().id()));
         }
@@ -449,13 +454,13 @@ public final class OrderRecovery implements RecoveryRules {
         }
         Ledger ledger = new Ledger(ref.id(), RefundKeys.withReturns(calls, note.getReturnedRefundsList()), inDoubt);
         Optional<StoredOrder> order = StoredOrder.find(tx, subject);
-        // No list has named its key or its total, as when payment has deleted its calls.
+        // No list has named its key, as when payment has deleted its calls.
         if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {
             StoredRecovery recovery = RecoveryRow.read(tx);
             if (recovery.hasAsked() && !recovery.getAsked().getForgetLostOrders()) {
                 return false;
             }
-            order = Optional.of(bringBack(tx, ref, 0, "", ByteString.EMPTY));
+            order = Optional.of(bringBack(tx, ref, note.getListedTotal(), note.getListedCurrency(), ByteString.EMPTY));
         }
         order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> decideAbsent(tx, subject, ledger, note));
         UndecidedOrders.remove(tx, ref);

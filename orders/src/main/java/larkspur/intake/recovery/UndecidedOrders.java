@@ -47,6 +47,13 @@ public final class UndecidedOrders {
         return true;
     }
 
+    /** Whether an order of the customer is undecided. If so, that one is decided before others. */
+    static boolean holdUpCustomer(Transaction tx, String customer) {
+        return any(tx)
+                && scan(tx, ORDERS.concat(OrderRef.prefixOf(customer)), ByteString.EMPTY, 1).stream()
+                        .anyMatch(order -> holdsUp(tx, new OrderRef(order)));
+    }
+
     public static boolean has(Transaction tx, OrderRef order) {
         return any(tx) && find(tx, order) != null;
     }

@@ -51,6 +51,15 @@ public final class Withholding {
         return withheld ? Refusals.of(Refusal.NOT_RECONCILED) : reply;
     }
 
+    /** Whether the customer may have an order whose claims a restore has lost, and a recovery has yet to count again. */
+    public static boolean mayLackClaims(Transaction tx, String customer, boolean hasArchive) {
+        return tx.timeline() > 0
+                && (UndecidedOrders.holdUpCustomer(tx, customer)
+                        || ListedOrders.firstAwaitingArchive(tx, OrderRef.prefixOf(customer))
+                                .isPresent()
+                        || (hasArchive && UnlistedChanges.awaitSearch(tx)));
+    }
+
     /** Whether the shard lacks what was asked for. A reply without a refusal also gives {@code NOT_FOUND} as its refusal. */
     public static boolean findsNothing(ReplyOrBuilder reply) {
         return reply.hasRefusal()

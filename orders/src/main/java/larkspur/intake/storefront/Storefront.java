@@ -29,6 +29,7 @@ import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.Stamps;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.recovery.Withholding;
 import larkspur.intake.saga.StockChecks;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.KeyRow;
@@ -65,7 +66,7 @@ public final class Storefront {
         this.feed = feed;
     }
 
-    public Reply.Builder place(Transaction tx, Request whole) {
+    public Reply.Builder place(Transaction tx, Request whole, boolean hasArchive) {
         PlaceOrder request = whole.getPlace();
         ClientKeys.Key key = ClientKeys.keyOf(request);
         if (UndecidedOrders.isUnchecked(tx, key.row())) {
@@ -110,6 +111,9 @@ public final class Storefront {
         }
         PackedBasket basket = baskets.read(request.getBasket());
         List<Claim> claims = basket.claims();
+        if (!claims.isEmpty() && Withholding.mayLackClaims(tx, request.getCustomer(), hasArchive)) {
+            return Refusals.of(Refusal.NOT_RECONCILED);
+        }
         Optional<Reply.Builder> overLimit = Claims.refusal(tx, request.getCustomer(), claims);
         if (overLimit.isPresent()) {
             return overLimit.get();

@@ -15,6 +15,7 @@ import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Step;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
@@ -174,7 +175,7 @@ public record AmendingPass(PassWait request) {
                     "must leave a total that is a multiple of %d, since the payment provider counts %s in such steps, and make it %d"
                             .formatted(step, currency, result.getTotal()));
         }
-        int bytes = Amendments.withoutAddress(result).getSerializedSize();
+        int bytes = ErasedParts.removedFrom(result).getSerializedSize();
         return bytes > MOST_NOTED_BYTES
                 ? refuse(
                         field,

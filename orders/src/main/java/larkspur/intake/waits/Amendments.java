@@ -27,13 +27,6 @@ public final class Amendments {
         return order.state().waits.hasAmendment() ? basketOf(order) : ByteString.EMPTY;
     }
 
-    /** For a note's memo, and for an erasure. */
-    static Amendment withoutAddress(Amendment amendment) {
-        Amendment.Builder rest = amendment.toBuilder().clearShipTo();
-        rest.getReceiptsBuilderList().forEach(Amendment.Receipt.Builder::clearAddressDigest);
-        return rest.build();
-    }
-
     /** The amendment that the pass of the wait in this place brings, while that awaits its note. */
     static Optional<Amendment> pendingAt(OrderState order, int place) {
         return Optional.of(order.waits.getPendingAmendment())

@@ -12,6 +12,7 @@ import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.KeyedTry;
 import larkspur.intake.keys.RefusalFence;
 import larkspur.intake.orders.Authorship;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
@@ -111,7 +112,7 @@ public final class Passes {
         OrderState state = order.state();
         Wait wait = state.waits.getWaits(place);
         Pass.Builder noted = wait.getEnd().toBuilder().clearNote();
-        Amendments.pendingAt(state, place).map(Amendments::withoutAddress).ifPresent(noted::setAmendment);
+        Amendments.pendingAt(state, place).map(ErasedParts::removedFrom).ifPresent(noted::setAmendment);
         ByteString memo = noted.build().toByteString();
         Notes.ask(
                 order,

@@ -3,6 +3,7 @@ package larkspur.intake.waits;
 import java.util.Comparator;
 import java.util.List;
 import larkspur.events.Decision;
+import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Ledger;
@@ -70,7 +71,7 @@ final class RecoveredAmendments {
 
     private static Amendment withKnownAddress(Amendment noted, List<Amendment> copies) {
         for (Amendment copy : copies) {
-            if (Amendments.withoutAddress(copy).equals(noted)) {
+            if (ErasedParts.removedFrom(copy).equals(noted)) {
                 return copy;
             }
             if (copy.hasShipTo() && copy.getAddressId() == noted.getAddressId()) {

@@ -18,7 +18,6 @@ import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Pass;
-import larkspur.intake.v1.PaymentWait;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Wait;
 import larkspur.intake.v1.WaitList;
@@ -106,19 +105,6 @@ public final class Waits {
             }
         }
         return Step.PAYMENT;
-    }
-
-    /** The list as an erasure leaves it. */
-    public static WaitList withoutNotes(WaitList list) {
-        WaitList.Builder erased = list.toBuilder();
-        if (list.hasAmendment()) {
-            erased.setAmendment(Amendments.withoutAddress(list.getAmendment()));
-        }
-        if (list.hasPayment()) {
-            erased.getPaymentBuilder().getCardsBuilderList().forEach(PaymentWait.Card.Builder::clearTokenHash);
-        }
-        erased.getWaitsBuilderList().forEach(wait -> wait.getEndBuilder().clearNote());
-        return erased.build();
     }
 
     /** Whether a wait before the step has yet to be passed. */

@@ -93,6 +93,30 @@ class ClaimsTest {
         });
     }
 
+    @Test
+    void whileALostOrderIsUndecidedOnlyItsCustomersClaimsWait() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder lost = shop.decide(claiming(shop, 1, 3)).getOrders(0);
+            shop.idle(1);
+
+            shop.world.backups.restore(copy, () -> shop.fail("garbage lookup"));
+            shop.world.lookUps.expect(List.of(lost), () -> {
+                shop.idle(60);
+                Exchange.Builder more = claiming(shop, 1, 1);
+                assertThat(shop.askOnce(more).getHttpStatus()).isEqualTo(503);
+                assertThat(shop.askOnce(claiming(shop, 2, 1)).getHttpStatus()).isEqualTo(202);
+                assertThat(shop.askOnce(shop.world.shoppers.newOrder(lost.getCustomer()))
+                                .getHttpStatus())
+                        .isEqualTo(202);
+
+                shop.heal();
+                shop.awaitRecovery();
+                assertThat(shop.decide(more).getProblem()).isEqualTo("limit_reached");
+            });
+        });
+    }
+
     private static Exchange.Builder claiming(Shop shop, int customer, int units) {
         Exchange.Builder order =
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().get(customer));

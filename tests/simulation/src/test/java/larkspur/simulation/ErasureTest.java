@@ -714,6 +714,37 @@ class ErasureTest {
         assertThat(seen).hasSize(3).allMatch(SeenOrder::getErased);
     }
 
+    /** Only the note of its erasure is listed. Nothing has the key of an order that was never archived. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aLostOrderThatWasErasedKeepsItsTotalThoughItsOtherCallsAreDeleted(boolean archived) {
+        BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.objectStores.neverStall();
+            archiveAfter(shop, Duration.ofSeconds(archived ? 2 : 3600));
+            shop.idle(5);
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange placed = place(shop, ERASED, 1).getFirst();
+            shop.idle(20);
+            erase(shop, ERASED);
+            List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+
+            shop.world.recoveries.forgetLostOrders();
+            shop.restore(copy);
+
+            SeenOrder order = shop.read(placed.getOrders(0));
+            assertThat(order.getTotal())
+                    .isPositive()
+                    .isEqualTo(placed.getOrders(0).getTotal());
+            assertThat(shop.refund(order, "return", 1).getHttpStatus()).isEqualTo(202);
+            shop.awaitRest();
+            assertThat(shop.read(order).getAmountRefunded()).isOne();
+            if (archived) {
+                assertThat(shop.repeat(placed).getOrders(0).getId()).isEqualTo(order.getId());
+            }
+            return order;
+        });
+    }
+
     @Test
     void anErasureReachesTheFilesUnderAnIdThatARestoreHasForgotten() {
         String left = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
