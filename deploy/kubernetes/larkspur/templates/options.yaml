@@ -12,6 +12,8 @@
 {{- range list "payment-url" "warehouse-url" }}
 {{- $_ := required (printf "options.%s is required" .) (get $options .) }}
 {{- end }}
+{{- $flags := list "allow-plaintext" "archive-keeps-copies" "backup-wait" "quick-cold-start" "require-fencing-token" }}
+{{- $switchedOff := list "archive" "backup" "feed" }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -20,6 +22,11 @@ metadata:
 data:
   {{- range $name, $value := $options }}
   {{- if regexMatch "(-key|-secret)$" $name }}{{ fail (printf "options.%s is a secret. Put it in the Secret %s" $name $.Values.secret) }}{{ end }}
+  {{- /* YAML reads off, no, on and yes as booleans. */}}
+  {{- if and (kindIs "bool" $value) (not (has $name $flags)) }}
+  {{- if or $value (not (has $name $switchedOff)) }}{{ fail (printf "options.%s needs quotes, since YAML reads its value as %t" $name $value) }}{{ end }}
+  {{- $value = "off" }}
+  {{- end }}
   {{- /* Helm reads each number as a float, and would write 5000000 as 5e+06. */}}
   LARKSPUR_{{ $name | upper | replace "-" "_" }}: {{ (kindIs "float64" $value | ternary (int64 $value) (kindIs "slice" $value | ternary (join "," $value) $value)) | toString | quote }}
   {{- end }}

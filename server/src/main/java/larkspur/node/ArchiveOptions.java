@@ -69,7 +69,10 @@ final class ArchiveOptions {
 
     ArchiveSettings settings(Path dataDir) {
         return checked(
-                new StoreFlags("--archive", endpoint, region, accessKey, secretKey).addressOutside(dataDir, place),
+                place.strip().equals("off")
+                        ? StoreAddress.NONE
+                        : new StoreFlags("--archive", endpoint, region, accessKey, secretKey)
+                                .addressOutside(dataDir, place),
                 age,
                 keepsCopies);
     }

@@ -41,6 +41,12 @@ class ArchiveOptionsTest {
                 .hasMessageContaining(advice);
     }
 
+    /** As for the setting, whose value the manual has operators copy to their nodes' files. */
+    @Test
+    void offIsNoFolder() {
+        assertThat(parse("--archive", "off").settings(DATA)).isEqualTo(ArchiveSettings.NONE);
+    }
+
     @Test
     void withoutThemNothingChanges(@TempDir Path folder) {
         assertThat(parse().settings(DATA)).isEqualTo(ArchiveSettings.NONE);
