@@ -62,10 +62,10 @@ final class Supervisor {
     }
 
     /** Returns the node's last exit code. */
-    private int keep(Child child) {
+    int keep(Child child) {
         try {
             for (boolean isFirstStart = true; ; isFirstStart = false) {
-                int code = runOnce(child);
+                int code = isFirstStart ? runOnce(child) : runAgain(child);
                 if (isStopping()) {
                     return code;
                 }
@@ -88,6 +88,23 @@ final class Supervisor {
             stop();
             throw new Failure("can't start a node: " + Larkspur.describe(e), e);
         }
+    }
+
+    /** A start that has worked before may fail for a passing lack of memory, which must not end the machine's other nodes. */
+    private int runAgain(Child child) throws InterruptedException {
+        while (!isStopping()) {
+            try {
+                return runOnce(child);
+            } catch (IOException e) {
+                LOG.error(
+                        "{} can't be started, and is tried again in {} s: {}",
+                        child.name,
+                        BETWEEN_STARTS.toSeconds(),
+                        Larkspur.describe(e));
+                Thread.sleep(BETWEEN_STARTS);
+            }
+        }
+        return ExitCode.OK;
     }
 
     private int runOnce(Child child) throws IOException, InterruptedException {
