@@ -70,6 +70,7 @@ BEGIN
             ARRAY(SELECT DISTINCT seller #>> '{}' FROM jsonb_path_query(data, '$.**.seller') seller))
         ON CONFLICT (id) DO UPDATE SET
             changed_at = moment,
+            total = CASE WHEN happened = 'order.amended' THEN excluded.total ELSE orders.total END,
             payment_reference = coalesce(data ->> 'payment_reference', orders.payment_reference),
             status = CASE
                 WHEN happened IN ('order.confirmed', 'order.rejected', 'order.cancelled', 'order.stuck') THEN split_part(happened, '.', 2)

@@ -76,7 +76,7 @@ final class AmendmentChecks {
 
     private static void requirePart(Caller caller, Call reservation, Reply reply) {
         require(
-                reply.result().equals("partly_reserved") && reply.field("short").matches("0:[0-9]{1,6}(,1:0)?"),
+                reply.result().equals("partly_reserved") && reply.field("short").matches("0:[0-9]{1,6}(,1:0)?|1:0"),
                 "a partial reserve of too many units needs 'partly_reserved' with a short like 0:50, or 'out_of_stock', but got %s",
                 reply);
         LookUp found = caller.lookUp(reservation.order());

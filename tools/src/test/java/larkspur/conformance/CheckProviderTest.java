@@ -49,14 +49,7 @@ class CheckProviderTest {
                 InstantSource.system(),
                 new SplittableRandom(1))) {
             String url = "http://127.0.0.1:" + simulator.address().getPort();
-            Trust.SYSTEM
-                    .blockingClient()
-                    .send(
-                            HttpRequest.newBuilder(URI.create(url + "/sim/settings"))
-                                    .header("Authorization", "Bearer " + FlawedAdapter.KEY)
-                                    .PUT(HttpRequest.BodyPublishers.ofString("{\"guard\":" + guard + "}"))
-                                    .build(),
-                            HttpResponse.BodyHandlers.discarding());
+            put(url + "/sim/settings", "{\"guard\":" + guard + "}");
             Outcome outcome = check(provider.toString(), "--url=" + url, WITH_KEY, "--challenged-token=tok_challenge");
             assertThat(outcome.text.contains("ok      " + Rule.CHALLENGES.text))
                     .as(outcome.text)
@@ -67,6 +60,38 @@ class CheckProviderTest {
                     .isEqualTo(!guard);
             assertThat(outcome.text.contains("rules hold")).as(outcome.text).isEqualTo(guard);
         }
+    }
+
+    /** It asks for a million units on one line and one more on the next, so only the second line is short. */
+    @Test
+    void aWarehouseWithExactlyAMillionUnitsPasses(@TempDir Path dir) throws IOException, InterruptedException {
+        try (var simulator = SimulatorServer.start(
+                Provider.WAREHOUSE,
+                Regions.ALONE,
+                dir,
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                null,
+                List.of(FlawedAdapter.KEY),
+                InstantSource.system(),
+                new SplittableRandom(1))) {
+            String url = "http://127.0.0.1:" + simulator.address().getPort();
+            put(url + "/sim/stock/TEAPOT-1", "{\"units\":1000000}");
+
+            Outcome outcome = check("warehouse", "--url=" + url, WITH_KEY, "--sku=TEAPOT-1");
+
+            assertThat(outcome.exitCode).as(outcome.text).isZero();
+        }
+    }
+
+    private static void put(String url, String json) throws IOException, InterruptedException {
+        Trust.SYSTEM
+                .blockingClient()
+                .send(
+                        HttpRequest.newBuilder(URI.create(url))
+                                .header("Authorization", "Bearer " + FlawedAdapter.KEY)
+                                .PUT(HttpRequest.BodyPublishers.ofString(json))
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding());
     }
 
     @ParameterizedTest
