@@ -25,6 +25,9 @@ The nodes take an undo to be of the latest hold before it. A void that is found 
 
 The nodes take a capture as proof that the order was confirmed. A capture by hand proves nothing of the kind, so putting back every captured intent would confirm orders that were never booked. The adapter therefore marks each of its own captures at Stripe, and puts back only those.
 
-## What was not built
+## Orders that no list names
 
-An order of which only the restored adapter had heard could be listed if each intent carried its caller and position. The list of calls would then depend on Stripe, and so would the highest position by which fences are judged. Unless the warehouse's adapter has lost it too, such an order was never booked or charged, and its hold expires.
+The first guess was that an order of which only the restored adapter had heard is rare enough to leave. A storm of 350 orders then restored the nodes and the adapters, and left money at Stripe for 8 orders that no shopper knew.
+So each intent now carries its call's caller and position, and the adapter's reading of Stripe's list adds a row for any call that it lacks. Such a row is marked, since it would otherwise hide the loss from the header `Answered`.
+
+The same can't be done for a refund. All its tries share one idempotency key at Stripe, so they must have the same metadata, and each has another position. A finished order is therefore looked up only before its next refund or shipment.

@@ -7,10 +7,10 @@
 **Cause.** The ruling never looked at a dispatch. The adapter put back only authorizations, and the manual left the rest to an operator, with no tool or format.
 
 **Fix.** A dispatch or a refund proves that the order was paid for. The adapter marks each of its captures at Stripe, and puts back a marked capture with its amount, and each refund that has `larkspur_refund`. A total that payment shows to be lower than the order's comes from a lost amendment, so the order takes that total and keeps no address.
-A finished order is on no list, so after such a restore it is looked up before its next refund or shipment.
+Each intent carries its call's position, so that the adapter lists a lost authorization again, and its order comes back. A finished order is on no list, so after such a restore it is looked up before its next refund or shipment.
 
-**Tests.** `DisagreeingAdapterTest.aDispatchProvesACaptureThatPaymentHasLost` and `aWaitingOrderThatNoListNamesIsLookedUpAndShowsTheTotalThatWasCaptured`, and `RestoredDatabaseTest.aLookUpShowsALostCaptureWithItsAmountAndItsRefunds` and `aLookUpTellsAnOrdersOwnCaptureFromOneByHand`.
+**Tests.** `DisagreeingAdapterTest.aDispatchProvesACaptureThatPaymentHasLost` and `aWaitingOrderThatNoListNamesIsLookedUpAndShowsTheTotalThatWasCaptured`, and `RestoredDatabaseTest.aLookUpShowsALostCaptureWithItsAmountAndItsRefunds` `aLookUpTellsAnOrdersOwnCaptureFromOneByHand` and `aLostAuthorizationIsListedForItsCallerAgainAndHidesNoLoss`.
 
-**Cost.** A recovery's look-up reads the order's PaymentIntent, and its refunds if it has any.
+**Cost.** A recovery's look-up reads the order's PaymentIntent, and its refunds if it has any. Each authorization and each reading of Stripe's list make one more query.
 
-**What is left.** An order of which only the restored adapter had heard is on no list, so it is lost, and its hold stays until it expires. A finished order shows a lost refund only once it has been looked up.
+**What is left.** A finished order shows a lost refund only once it has been looked up, which `DisagreeingAdapterTest.aRefundThatBothHaveLostShowsAtOnce` shows.

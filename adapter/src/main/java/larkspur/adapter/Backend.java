@@ -36,6 +36,12 @@ public interface Backend {
      */
     default void putBackLostCalls(String order, String customer) throws ProviderFailure {}
 
+    /**
+     * Is called before a caller's calls are listed. A backend whose provider keeps each call's {@linkplain Plans#originOf origin} lists
+     * those that a restored database has lost, with {@link Plans#listLost}. Nodes that were restored too then find their orders.
+     */
+    default void listLostCalls() throws ProviderFailure {}
+
     /** Names each refund that the provider reports as failed or cancelled. One that has been named may be left out. */
     default void findReturnedRefunds(Returns found) throws ProviderFailure {}
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import larkspur.transport.Headers;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +15,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** One row for each request that has passed its fence. Rows are never changed or deleted. */
 record CallTable(Database database) {
     static final String LOOK_UP = "lookup";
+
+    /** Somebody may edit an origin at the provider, and nodes can't read a list that has a malformed position. */
+    private static final Pattern ORIGIN =
+            Pattern.compile("[!-~]{1,190} [0-9a-f]{8}-[0-9a-f]{8}-[0-9a-f]{16}-[0-9a-f]{8}-[0-9a-f]{16}");
 
     private static final int MOST_PAGE_ROWS = 300;
 
@@ -68,8 +73,13 @@ record CallTable(Database database) {
         }
     }
 
+    /** A row that was found again doesn't count, since others were lost with it. */
     private static boolean hasRow(Database.Transaction tx, String caller, String position) {
-        return !tx.query("SELECT FROM calls WHERE caller = ? AND position = ? LIMIT 1", _ -> true, caller, position)
+        return !tx.query(
+                        "SELECT FROM calls WHERE caller = ? AND position = ? AND was_lost IS NULL LIMIT 1",
+                        _ -> true,
+                        caller,
+                        position)
                 .isEmpty();
     }
 
@@ -82,6 +92,33 @@ record CallTable(Database database) {
                 customer,
                 lost.key(),
                 lost.operation().word());
+    }
+
+    Optional<String> originOf(Call call) {
+        return database
+                .query(
+                        "SELECT caller || ' ' || position FROM calls WHERE order_id = ? AND key = ? AND caller IS NOT NULL ORDER BY id DESC LIMIT 1",
+                        row -> row.getString(1),
+                        call.order(),
+                        call.key())
+                .stream()
+                .findFirst();
+    }
+
+    /** A call's row is committed before the provider hears of it, so one without a row has been lost. */
+    static void listLost(Database.Transaction tx, List<Plans.Found> calls) {
+        List<Plans.Found> usable = calls.stream()
+                .filter(call -> ORIGIN.matcher(call.origin()).matches())
+                .toList();
+        if (!usable.isEmpty()) {
+            tx.run("""
+                    INSERT INTO calls (caller, position, order_id, customer, key, operation, amount, currency, client_key_digest, was_lost)
+                    SELECT split_part(origin, ' ', 1), split_part(origin, ' ', 2), "order", customer, key, lower(operation), amount, currency,
+                        "clientKeyDigest", true
+                    FROM json_to_recordset(?::json) AS found (
+                        origin text, "order" text, customer text, key text, operation text, amount bigint, currency text, "clientKeyDigest" text)
+                    WHERE NOT EXISTS (SELECT FROM calls WHERE order_id = found."order" AND key = found.key AND caller IS NOT NULL)""", JsonMapper.shared().writeValueAsString(usable));
+        }
     }
 
     Optional<Plans.Amount> lastAmount(String order, Operation operation) {

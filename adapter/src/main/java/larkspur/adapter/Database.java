@@ -85,6 +85,9 @@ public final class Database implements AutoCloseable {
                 IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'calls'::regclass AND attname = 'memo') THEN
                     ALTER TABLE calls ADD memo text;
                 END IF;
+                IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'calls'::regclass AND attname = 'was_lost') THEN
+                    ALTER TABLE calls ADD was_lost boolean;
+                END IF;
                 IF obj_description('keys'::regclass, 'pg_class') IS NULL THEN
                     UPDATE keys SET plan = plan || '{"return_url": ""}' WHERE state IN ('decided', 'closed') AND plan ->> 'return_url' <> '';
                     DELETE FROM jobs USING keys WHERE keys.key = jobs.key AND state = 'closed';

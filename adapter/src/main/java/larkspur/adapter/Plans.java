@@ -9,6 +9,27 @@ public record Plans(Database database) {
     /** The sum that a call has named. */
     public record Amount(long minorUnits, String currency) {}
 
+    /** A call as its provider shows it. The origin is a text from {@link #originOf}. */
+    public record Found(
+            String origin,
+            String order,
+            String customer,
+            String key,
+            Operation operation,
+            @Nullable Long amount,
+            @Nullable String currency,
+            @Nullable String clientKeyDigest) {}
+
+    /** The call's caller and position, as one text for the provider to keep. */
+    public Optional<String> originOf(Call call) {
+        return new CallTable(database).originOf(call);
+    }
+
+    /** Adds those of the calls that the database lacks to their callers' lists. */
+    public static void listLost(Database.Transaction tx, List<Found> calls) {
+        CallTable.listLost(tx, calls);
+    }
+
     /** The order's calls that have a verdict or are in doubt. */
     public List<Attempt> attemptsOf(String order) {
         return new KeyTable(database).attemptsOf(order);

@@ -186,8 +186,11 @@ final class Routes {
         return positions;
     }
 
-    private HttpResponse listCalls(HttpRequest request) {
+    private HttpResponse listCalls(HttpRequest request) throws ProviderFailure {
         String caller = Input.name("caller", parameter(request, "caller"));
+        if (parameter(request, "cursor").isEmpty()) {
+            backend.listLostCalls();
+        }
         return Answers.json(
                 200,
                 calls.ofCaller(

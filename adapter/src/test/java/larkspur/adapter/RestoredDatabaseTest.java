@@ -338,6 +338,35 @@ class RestoredDatabaseTest extends StripeFixture {
                 .containsExactly("authorized");
     }
 
+    @Test
+    void aLostAuthorizationIsListedForItsCallerAgainAndHidesNoLoss() {
+        String fence = "00000000-00000001-5be1c0de93f27a10";
+        String position = fence + "-00000002-00000000000004d2";
+        adapter.post("fence", "none", "'caller':'shard','fence':'" + fence + "','replaces':[''],'up_to':''");
+        dump();
+        adapter.post(ORDER, "authorize", "hold", KEYED, "Caller", "shard", "Position", position);
+        passTheMarkAndRestore(1);
+
+        assertThat(adapter.get("calls?caller=shard").body().path("calls"))
+                .singleElement()
+                .satisfies(call -> assertThat(call.valueStream().map(field -> field.asString()))
+                        .containsExactlyInAnyOrder(position, ORDER, "ada", "hold", "authorize", "1000", "USD", "d1"));
+        assertThat(adapter.get("calls?caller=shard").body().path("calls")).hasSize(1);
+        assertThat(adapter.post(
+                                ORDER,
+                                "void",
+                                "void",
+                                "'of':'hold'",
+                                "Caller",
+                                "shard",
+                                "Position",
+                                position,
+                                "Answered",
+                                position)
+                        .status())
+                .isEqualTo(412);
+    }
+
     private JsonNode lookUp() {
         return adapter.post("lookup", "none", "'other':1").body();
     }

@@ -56,13 +56,15 @@ final class TestAdapter implements AutoCloseable {
         return post(ORDER, route, key, fields);
     }
 
-    Reply post(String order, String route, String key, String fields) {
+    /** Takes the names and values of further headers in turn. */
+    Reply post(String order, String route, String key, String fields, String... headers) {
         String body =
                 "{'order':'%s','customer':'ada',%s}".formatted(order, fields).replace('\'', '"');
         return send(
                 route,
                 HttpRequest.newBuilder()
-                        .header("Idempotency-Key", key)
+                        .headers(Stream.concat(Stream.of("Idempotency-Key", key), Stream.of(headers))
+                                .toArray(String[]::new))
                         .POST(HttpRequest.BodyPublishers.ofString(body)));
     }
 

@@ -65,6 +65,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Reco
                 .putMetadata(Metadata.CUSTOMER, call.text("customer"));
         call.optionalText("client_key_digest")
                 .ifPresent(digest -> request.putMetadata(Metadata.CLIENT_KEY_DIGEST, digest));
+        reconciler.plans().originOf(call).ifPresent(origin -> request.putMetadata(Metadata.ORIGIN, origin));
         call.optionalText("reference").ifPresent(reference -> request.putMetadata(Metadata.REFERENCE, reference));
         call.body()
                 .at("/metadata/transfer_group")

@@ -7,8 +7,12 @@ import com.stripe.param.PaymentIntentListParams;
 import com.stripe.service.PaymentIntentService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import larkspur.adapter.Database;
+import larkspur.adapter.Operation;
+import larkspur.adapter.Plans;
 import larkspur.adapter.ProviderFailure;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +165,28 @@ final class IntentCopy implements ListMarks.Source<PaymentIntent> {
                 column(page, Metadata.ORDER),
                 column(page, Metadata.CUSTOMER),
                 column(page, Metadata.CLIENT_KEY_DIGEST));
+        Plans.listLost(
+                tx, page.stream().flatMap(intent -> callOf(intent).stream()).toList());
+    }
+
+    private static Optional<Plans.Found> callOf(PaymentIntent intent) {
+        List<String> names = Stream.of(Metadata.ORIGIN, Metadata.ORDER, Metadata.CUSTOMER, Metadata.KEY)
+                .flatMap(field -> Metadata.get(intent.getMetadata(), field).stream())
+                .toList();
+        return names.size() < 4
+                ? Optional.empty()
+                : Optional.of(new Plans.Found(
+                        names.get(0),
+                        names.get(1),
+                        names.get(2),
+                        names.get(3),
+                        Operation.AUTHORIZE,
+                        intent.getAmount() == null ? null : Amounts.inMinorUnits(intent.getAmount(), intent),
+                        intent.getCurrency() == null
+                                ? null
+                                : intent.getCurrency().toUpperCase(Locale.ROOT),
+                        Metadata.get(intent.getMetadata(), Metadata.CLIENT_KEY_DIGEST)
+                                .orElse(null)));
     }
 
     private static Object column(List<PaymentIntent> page, String field) {

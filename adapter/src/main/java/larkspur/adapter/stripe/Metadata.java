@@ -11,6 +11,9 @@ final class Metadata {
     static final String KEY = "larkspur_key";
     static final String CUSTOMER = "larkspur_customer";
     static final String CLIENT_KEY_DIGEST = "larkspur_client_key_digest";
+    /** The caller and position of the authorization, by which a restored database lists that call again. */
+    static final String ORIGIN = "larkspur_origin";
+
     static final String REFERENCE = "larkspur_reference";
     /** What the order's own capture took, which tells it from one that was made by hand. */
     static final String CAPTURED = "larkspur_captured";

@@ -85,6 +85,11 @@ public final class StripeBackend implements Backend {
     }
 
     @Override
+    public void listLostCalls() throws ProviderFailure {
+        copy.catchUp();
+    }
+
+    @Override
     public void findReturnedRefunds(Returns found) throws ProviderFailure {
         failedRefunds.find(found);
     }

@@ -98,25 +98,6 @@ class DisagreeingAdapterTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "No list names an order of which only the restored adapter had heard",
-            withExceptions = KnownFailure.class)
-    void theHoldOfAnOrderThatBothHaveLostIsReleased() {
-        unjudged(shop -> {
-            Backups.Copy copy = shop.world.backups.take();
-            shop.awaitNodes();
-            waiting(shop, "stock");
-
-            shop.world.backups.restore(copy, () -> lose(shop, PAYMENT));
-            shop.awaitRecovery();
-            shop.awaitRest();
-
-            assertThat(shop.executed()).startsWith("authorize");
-            KnownFailure.of(() -> assertThat(shop.executed()).endsWith("void"));
-        });
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theDispatchRepeatsABookingThatTheWarehousesAdapterHasLost(boolean apart) {
