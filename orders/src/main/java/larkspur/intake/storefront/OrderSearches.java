@@ -44,6 +44,7 @@ public final class OrderSearches {
                 OrderKeys.startOf(Math.min(search.getEndBucket(), tx.range().end()));
         Reply.Builder reply = Reply.newBuilder().setSearchedTo(end).setMayBeLost(search.hasStamp());
         List<StoredOrder> found = new ArrayList<>();
+        List<ByteString> passedOver = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
         int[] rows = {0};
         BiPredicate<ByteString, ByteString> visitor = (key, row) -> {
@@ -53,6 +54,8 @@ public final class OrderSearches {
                 if (isInTime(search, key, order.state().stampAheadMillis)
                         && (!search.hasChanged() || hasChanged(search, key, order.state()))) {
                     goesOn = room.takes(order) && found.add(order);
+                } else if (ArchiveLookups.reach(tx, order.ref().stamp())) {
+                    passedOver.add(key);
                 }
             }
             if (!goesOn) {
@@ -74,7 +77,10 @@ public final class OrderSearches {
                 ? search.getStamp()
                 : Stamps.firstAt(search.getSpan().getFrom());
         return ArchiveLookups.reach(tx, firstStamp)
-                ? reply.setLookup(ArchiveLookups.lookup(tx, search.getFrom(), reply.getSearchedTo(), search.getLimit()))
+                ? reply.setLookup(
+                        ArchiveLookups.lookup(tx, search.getFrom(), reply.getSearchedTo(), search.getLimit())
+                                .toBuilder()
+                                .addAllOnNodes(passedOver))
                 : reply;
     }
 
@@ -134,6 +140,9 @@ public final class OrderSearches {
         SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
         archived.forEach(copy -> orders.put(
                 copy.getKey(), StoredOrder.view(copy, reply.getLookup().getVersionRange())));
+        for (ByteString key : reply.getLookup().getOnNodesList()) {
+            orders.remove(key);
+        }
         // Second, since an order that is on the nodes is at least as new as its copy.
         for (Order order : reply.getOrders().getOrdersList()) {
             orders.put(

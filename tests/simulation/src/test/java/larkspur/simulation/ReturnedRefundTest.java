@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import larkspur.load.v1.SeenOrder;
@@ -79,6 +81,29 @@ class ReturnedRefundTest {
         assertThat(listedAsOwed()).isEmpty();
         ArchiveTest.awaitOrdersOnNodes(shop, 0);
         assertThat(listedAsOwed()).isEmpty();
+    }
+
+    @Test
+    void anExportOfTheTimeAtWhichItWasPaidDoesNotShowTheArchivesOutdatedCopy() {
+        SeenOrder order = charged();
+        shop.fail("refuse refund");
+        String id = shop.refund(order, "first", 0).getRefund().getId();
+        shop.idle(10);
+        shop.heal();
+        shop.awaitRest();
+        ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(2)));
+        ArchiveTest.awaitOrdersOnNodes(shop, 0);
+        ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofDays(7)));
+        Instant paid = Instant.parse(
+                shop.get(Clients.pathOf(order)).at("/refunds/0/settled_at").asString());
+        String export = "/v1/orders?changed_from=" + paid + "&changed_before=" + paid.plusSeconds(1);
+        assertThat(shop.get(export).path("orders")).hasSize(1);
+
+        sendBack(order, id);
+        shop.idle(ROUND_SECONDS);
+
+        assertThat(statusOf(order)).isEqualTo("failed");
+        assertThat(shop.get(export).path("orders").findValuesAsString("status")).doesNotContain("refunded");
     }
 
     @Test
