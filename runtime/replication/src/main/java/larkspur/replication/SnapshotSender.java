@@ -56,6 +56,9 @@ final class SnapshotSender {
         @Nullable
         ChunkRequest served;
 
+        /** The file that it last sent a chunk of. A reader that has left another source may begin anywhere in a file. */
+        int checkedFile = -1;
+
         Export(Round round, long id, long nowNanos) {
             this.id = id;
             this.askedAtNanos = nowNanos;
@@ -227,13 +230,15 @@ final class SnapshotSender {
         export.chunkBytes = Math.min(nextChunkBytes(export, pace), ceiling);
         int length = (int) Math.min(export.chunkBytes, file.getSize() - request.getOffset());
         long lineage = export.manifest.getLineage();
+        boolean needsCheck = export.checkedFile != request.getFile() && SealedName.is(file.getName());
         Supplier<Runnable> readAndSend = () -> {
-            if (request.getOffset() == 0 && SealedName.is(file.getName())) {
+            if (needsCheck) {
                 SealedName.verify(disk, reader.folder(), file.getName());
             }
             Chunk chunk = read(path, request, length);
             return () -> {
                 export.busy = false;
+                export.checkedFile = request.getFile();
                 export.usedAt = host.pulse.now();
                 replica.send(node, Envelope.newBuilder().setChunk(chunk));
             };

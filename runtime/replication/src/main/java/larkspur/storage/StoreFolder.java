@@ -247,7 +247,7 @@ public final class StoreFolder {
     }
 
     /**
-     * Links into the incoming snapshot those of these sealed files that the rows or the {@link SpareFiles} have too. If the rows are known to be damaged, it reads each one through.
+     * Links into the incoming snapshot those of these sealed files that the rows or the {@link SpareFiles} have too. It reads each one through, unless it is from rows that are not known to be damaged, which the scrub reads.
      *
      * @param wanted the sizes by name
      * @return the names that need not be fetched
@@ -255,7 +255,7 @@ public final class StoreFolder {
     public Set<String> reuse(Map<String, Long> wanted) {
         Set<String> sound = new HashSet<>();
         reuse(path(ROWS), isMarkedDamaged(), wanted, sound);
-        reuse(SpareFiles.FOLDER, false, wanted, sound);
+        reuse(SpareFiles.FOLDER, true, wanted, sound);
         return sound;
     }
 

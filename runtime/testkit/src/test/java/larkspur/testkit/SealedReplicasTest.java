@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,10 +39,11 @@ class SealedReplicasTest {
     private static final String ROWS = "stores/test-0/rows";
 
     private final Simulation simulation = new Simulation(1);
+    private int fileBytes = 20_000;
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
             Office.TINY,
-            machine -> sealing(machine, Diary.sealing(60_000, 20_000)),
+            machine -> sealing(machine, Diary.sealing(3L * fileBytes, fileBytes)),
             (process, stores) -> stores.place(
                     new GroupId("test", 0), Assignment.founding(NODES), store -> new Writer(store, process.loop())));
     private boolean writing = true;
@@ -329,6 +331,47 @@ class SealedReplicasTest {
         long sentBytes = bytesReadWhile(2, () -> place(NODES, NODES, 2));
 
         assertThat(sentBytes).isLessThan(sizeOf(0, sealedOn(0)) / 2);
+    }
+
+    @Test
+    void oneOfThoseThatIsDamagedIsFetched() {
+        dismissInItsAbsence();
+        String name = cluster.disk(2).list("stores/spare").stream()
+                .filter(sealedOn(0)::contains)
+                .findFirst()
+                .orElseThrow();
+        cluster.disk(2).flipBit("stores/spare/" + name, 9);
+
+        place(NODES, NODES, 2);
+        simulation.runUntil(() -> sealedOn(2).contains(name), Office.PATIENCE);
+
+        SealedName.verify(cluster.disk(2), ROWS, name);
+    }
+
+    @Test
+    void aFileThatIsResumedHalfwayIsCheckedAgain() {
+        fileBytes = 400_000;
+        NODES.forEach(cluster::start);
+        writeFor(90);
+        String name = sealedOn(0).stream()
+                .max(Comparator.comparingLong(each -> sizeOf(0, Set.of(each))))
+                .orElseThrow();
+        int size = (int) sizeOf(0, Set.of(name));
+        String incoming = "stores/test-0/incoming";
+        cluster.kill(2);
+        cluster.disk(2).wipe();
+        cluster.start(2);
+        simulation.runUntil(() -> cluster.disk(2).list(incoming).contains(name), Office.PATIENCE);
+        assertThat(cluster.disk(2).open(incoming + "/" + name).size()).isLessThan(size / 2);
+
+        for (int source : List.of(0, 1)) {
+            cluster.kill(source);
+            cluster.disk(source).flipBit(ROWS + "/" + name, size * 3 / 4);
+            cluster.start(source);
+        }
+        simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(sealedOn(2)).doesNotContain(name);
     }
 
     @Test
