@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -124,13 +125,19 @@ record BaseFolder(BackupFiles files, String path) {
         return next;
     }
 
-    /** The same for all the parts that it does not share with an earlier base. */
-    void checkOwnParts() throws IOException {
+    /** The same for all its parts but these. Returns what is wrong with each part of which both copies are bad. */
+    Map<String, DamagedBackup> checkAllBut(Set<String> skipped) throws IOException {
+        Map<String, DamagedBackup> damage = new LinkedHashMap<>();
         for (String part : partsOf(locate(mendManifest()))) {
-            if (part.startsWith(path + "/")) {
-                var _ = files.mend(part);
+            try {
+                if (!skipped.contains(part)) {
+                    var _ = files.mend(part);
+                }
+            } catch (DamagedBackup e) {
+                damage.put(part, e);
             }
         }
+        return damage;
     }
 
     void writeManifest(BaseManifest manifest) throws IOException {

@@ -62,13 +62,15 @@ final class ChainUpkeep {
         double where = to.random().nextDouble();
         to.bulk().run(() -> findDamage(new RestorePoint(chain, nextSegment - 1, stored), where), outcome -> {
             busy = false;
-            outcome.ifPresent(damage -> damage.ifPresentOrElse(
-                    what -> {
-                        to.bulk().complain(what + ". A new base is being written");
-                        damaged = chain;
-                    },
-                    () -> deleteOld(stored.getBase())));
+            outcome.ifPresent(damage ->
+                    damage.ifPresentOrElse(what -> replaceBase(chain, what), () -> deleteOld(chain, stored.getBase())));
         });
+    }
+
+    /** The new base shares nothing with earlier ones. */
+    private void replaceBase(Chain chain, String damage) {
+        to.bulk().complain(damage + ". A new base is being written");
+        damaged = chain;
     }
 
     private Optional<String> findDamage(RestorePoint point, double where) throws IOException {
@@ -102,13 +104,13 @@ final class ChainUpkeep {
         }
     }
 
-    private void deleteOld(BaseRef current) {
+    private void deleteOld(Chain chain, BaseRef current) {
         Duration keep = to.keep().get();
         if (to.loop().nanoTime() - deletedNanos >= Math.min(keep.toNanos(), LONGEST_BETWEEN_DELETIONS.toNanos())) {
             deletedNanos = to.loop().nanoTime();
             long keptMillis = to.clock().millis() - keep.toMillis();
             long keptAge = age.millis() - keep.toMillis();
-            to.bulk().run(() -> deleteBefore(keptMillis, keptAge, BaseFolder.of(folder, current)), heldBack -> {
+            to.bulk().run(() -> deleteBefore(keptMillis, keptAge, chain, BaseFolder.of(folder, current)), heldBack -> {
                 // The child may be about to delete its own files, and each generation would otherwise add a whole
                 // period.
                 if (heldBack.orElse(false)) {
@@ -124,7 +126,8 @@ final class ChainUpkeep {
      *
      * @return whether a child has kept it from deleting more
      */
-    private boolean deleteBefore(long millis, long ageMillis, BaseFolder current) throws IOException {
+    private boolean deleteBefore(long millis, long ageMillis, Chain currentChain, BaseFolder current)
+            throws IOException {
         List<Chain> chains = folder.chains();
         List<BaseFolder> bases = new ArrayList<>();
         for (Chain chain : chains) {
@@ -138,7 +141,7 @@ final class ChainUpkeep {
             }
             if (children.needFilesBefore(oldestKept.get())) {
                 heldBack = true;
-            } else if (mayReplaceOlderFiles(oldestKept.get(), bases.subList(0, index))) {
+            } else if (mayReplaceOlderFiles(oldestKept.get(), bases.subList(0, index), currentChain, current)) {
                 // A base that is still being written shares only what the current one has.
                 Set<String> shared = new HashSet<>();
                 for (BaseFolder kept : bases.subList(index, bases.size())) {
@@ -162,26 +165,43 @@ final class ChainUpkeep {
         return heldBack;
     }
 
-    /** Reads what the base has added, unless what came before it has been deleted already. Older bases could replace no part that it shares with them. */
-    private boolean mayReplaceOlderFiles(BaseRef base, List<BaseFolder> older) throws IOException {
-        try {
-            if (folder.chain(base.getChain()).firstSegment() < base.getFirstSegment() || isAnyFinished(older)) {
-                BaseFolder.of(folder, base).checkOwnParts();
-            }
+    /** Reads each part of the base that an older base could do without, unless what came before it has been deleted already. */
+    private boolean mayReplaceOlderFiles(BaseRef base, List<BaseFolder> older, Chain chain, BaseFolder current)
+            throws IOException {
+        Optional<Set<String>> common = partsOfAll(older);
+        if (common.isEmpty() && folder.chain(base.getChain()).firstSegment() >= base.getFirstSegment()) {
             return true;
-        } catch (DamagedBackup e) {
-            to.loop().execute(() -> to.bulk().complain(e.getMessage() + ". The files before that base are kept"));
-            return false;
         }
+        Map<String, DamagedBackup> damage = BaseFolder.of(folder, base).checkAllBut(common.orElse(Set.of()));
+        if (damage.isEmpty()) {
+            return true;
+        }
+        String first = String.valueOf(damage.values().iterator().next().getMessage());
+        boolean isShared = current.parts().stream().anyMatch(damage::containsKey);
+        to.loop().execute(() -> {
+            if (isShared) {
+                replaceBase(chain, first);
+            } else {
+                to.bulk().complain(first + ". The files before that base are kept");
+            }
+        });
+        return false;
     }
 
-    private static boolean isAnyFinished(List<BaseFolder> bases) throws IOException {
-        for (BaseFolder base : bases.reversed()) {
-            if (base.finished().isPresent()) {
-                return true;
+    /** The parts that each finished one of these bases needs. Empty if none is finished. */
+    private static Optional<Set<String>> partsOfAll(List<BaseFolder> bases) throws IOException {
+        Set<String> common = null;
+        for (BaseFolder base : bases) {
+            if (base.finished().isEmpty()) {
+                continue;
+            }
+            if (common == null) {
+                common = new HashSet<>(base.parts());
+            } else {
+                common.retainAll(new HashSet<>(base.parts()));
             }
         }
-        return false;
+        return Optional.ofNullable(common);
     }
 
     /** A base that no chain has named never comes of age, since restores go on needing the one before it. */
