@@ -81,6 +81,23 @@ class BackupFileLossTest {
         });
     }
 
+    /** The nodes find the same after the cluster's secret has been lost. */
+    @Test
+    void aRestoreNeedsNoChainFromBeforeOneThatBeganAfresh() {
+        Shop.run(ONE_SHARD, Plant.NONE, shop -> {
+            turnOn(shop, WEEK, false);
+            List<Exchange> sold = new ArrayList<>(shop.place(3));
+            shop.idle(5);
+            shop.cutPower(() -> shop.world.backupStore.files().replaceAll((_, file) -> flipped(file)));
+            sold.addAll(shop.place(3));
+            shop.idle(20);
+
+            restore(shop, Restore.Choice.LATEST);
+
+            assertWhole(shop, sold);
+        });
+    }
+
     @Test
     void thePeriodicCheckWritesABadCopyAgainAndNeedsNoNewBase() {
         Shop.run(ONE_SHARD, Plant.NONE, shop -> {
