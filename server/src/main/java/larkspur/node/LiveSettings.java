@@ -430,6 +430,10 @@ public final class LiveSettings {
         if (!differing.isEmpty()) {
             differing.removeAll(codec.resealed(row()).keySet());
         }
+        if (clustersFeed().isWebhook()) {
+            // The option takes no URL, so no node could agree with the cluster.
+            differing.remove(ClusterOption.FEED.flag);
+        }
         return differing;
     }
 

@@ -109,6 +109,20 @@ class FeedTest {
     }
 
     @Test
+    void noNodeIsSaidToDifferFromAWebhookSinceNoOptionCanNameOne() {
+        withFeed((shop, topic) -> {
+            topic.route = (_, _) -> topic;
+            String secret = "whsec_" + "A".repeat(44);
+            assertThat(change(shop, Map.of("feed", "https://localhost:1/hook", "feed_secret", secret)))
+                    .isEqualTo(new Topology.Done());
+            shop.idle(5);
+
+            assertThat(shop.get("/v1/cluster").findValues("differing_options").toString())
+                    .doesNotContain("--feed");
+        });
+    }
+
+    @Test
     void aBrokerThatHangsIsNamedBeforeTheProducerGivesUp() {
         withFeed((shop, topic) -> {
             topic.hang = Duration.ofSeconds(30);
