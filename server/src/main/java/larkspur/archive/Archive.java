@@ -61,10 +61,11 @@ public final class Archive {
      *
      * @param held whether orders stay on the nodes because they would have only one copy in the archive
      * @param singleCopies at least so many files have yet to get their second copy
+     * @param uncopiedFiles so many files could not be given two readable copies
      * @param unsureOfCopies whether some files have yet to be compared with their second copies
      * @param overdue zero, unless a shard has gone without a whole sweep for far too long
      */
-    public record Delays(boolean held, int singleCopies, boolean unsureOfCopies, Duration overdue) {}
+    public record Delays(boolean held, int singleCopies, int uncopiedFiles, boolean unsureOfCopies, Duration overdue) {}
 
     private final MemoryBudget budget;
     private final ReadRate rate;
@@ -83,7 +84,7 @@ public final class Archive {
     /** Null until the settings first name a store. */
     private @Nullable Reader reader;
 
-    private Supplier<Delays> delays = () -> new Delays(false, 0, false, Duration.ZERO);
+    private Supplier<Delays> delays = () -> new Delays(false, 0, 0, false, Duration.ZERO);
     private Supplier<Status> status;
     private Supplier<Optional<String>> trouble;
 
@@ -217,6 +218,7 @@ public final class Archive {
         delays = () -> new Delays(
                 !archivist.mayArchive() && settings.isOn(),
                 rollCall.singleCopies(),
+                rollCall.uncopiedFiles(),
                 rollCall.isUnsureOfCopies(),
                 archivist.overdue());
         status = () -> new Status(

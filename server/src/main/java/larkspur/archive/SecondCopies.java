@@ -19,7 +19,7 @@ public record SecondCopies(ObjectStore store, ClusterSecret secret, StoreWorker.
         implements ObjectStore {
     public static final String FOLDER = "archive-copy/";
 
-    private static final int CHUNK_BYTES = 64 << 10;
+    static final int CHUNK_BYTES = 64 << 10;
     private static final int SEALED_CHUNK_BYTES = CHUNK_BYTES + Seal.ADDED_BYTES;
 
     @Override
@@ -63,9 +63,12 @@ public record SecondCopies(ObjectStore store, ClusterSecret secret, StoreWorker.
 
     /** For a copy that can be read. */
     boolean needsOldSecret(String name) throws IOException {
-        return !secret.old().isEmpty()
-                && new SecondCopies(store, ClusterSecret.of(secret.current()), requireMounted).read(name, 0, 1).length
-                        == 0;
+        return !secret.old().isEmpty() && !opensWithCurrentSecret(name);
+    }
+
+    /** It reads only the first chunk. */
+    boolean opensWithCurrentSecret(String name) throws IOException {
+        return new SecondCopies(store, ClusterSecret.of(secret.current()), requireMounted).read(name, 0, 1).length > 0;
     }
 
     @Override

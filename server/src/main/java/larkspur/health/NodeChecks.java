@@ -38,7 +38,12 @@ public final class NodeChecks {
                             "Turn the backup on, which then keeps a second copy of each file. Or, if the archive's store keeps"
                                     + " copies of its own, run `larkspur settings archive-keeps-copies=true`.");
         }
-        if (delays.singleCopies() > 0) {
+        if (delays.uncopiedFiles() > 0) {
+            findings.raise(Alarm.ARCHIVE_LACKS_COPIES, "The archive has no readable second copy of {count file}.")
+                    .setCount(delays.uncopiedFiles())
+                    .setDetail(
+                            "The nodes' logs name the files. Keep any place that the backup has left, and any former secret.");
+        } else if (delays.singleCopies() > 0) {
             findings.raise(Alarm.ARCHIVE_LACKS_COPIES, "The archive has only one copy of at least {count file} so far.")
                     .setCount(delays.singleCopies())
                     .setDetail("They are being copied.");

@@ -77,6 +77,20 @@ class SecondCopiesTest {
         assertThat(new FolderObjectStore(backup).list("archive-copy")).isEmpty();
     }
 
+    @Test
+    void anEmptyFolderOfReplacementsIsNoCopy() throws IOException {
+        ShardFiles files = mirrored(ClusterSecret.of("secret"));
+        ByteString original = files.store(bytes);
+        ShardFiles replacements = files.replacementsOf(original);
+        String replacement = replacements.pathOf(replacements.store(new byte[9]));
+        files.objectStore().delete(List.of(files.pathOf(original)));
+        assertThat(ShardRollCall.countCopies(List.of(files)).values()).containsExactly(2);
+
+        Files.delete(backup.resolve(SecondCopies.FOLDER + replacement));
+
+        assertThat(ShardRollCall.countCopies(List.of(files)).values()).containsExactly(1);
+    }
+
     private SecondCopies copies(ClusterSecret secret) {
         return new SecondCopies(new FolderObjectStore(backup), secret, () -> {});
     }

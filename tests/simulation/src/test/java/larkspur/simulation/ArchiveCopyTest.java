@@ -5,7 +5,9 @@ import static larkspur.simulation.ArchiveMoveTest.troubles;
 import static larkspur.simulation.ArchiveTest.awaitOrdersOnNodes;
 import static larkspur.simulation.ArchiveTest.ordersOnNodes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +20,11 @@ import larkspur.archive.Archive;
 import larkspur.archive.SecondCopies;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.ClusterSecret;
 import larkspur.simulation.BackupStore.Trouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,8 +40,8 @@ class ArchiveCopyTest {
     void eachFileOfEitherStoreInTurnIsDeletedDamagedAndCutShortAndEveryOrderReadsAsBefore() {
         withArchivedOrders((shop, placed) -> {
             List<SeenOrder> before = shop.read(placed);
-            List<Map<String, byte[]>> stores = List.of(shop.world.objectStores.files(), copies(shop));
-            assertThat(stores.getLast())
+            List<Map<String, byte[]>> stores = List.of(shop.world.objectStores.files(), copiesAndNotes(shop));
+            assertThat(copies(shop))
                     .hasSize(stores.getFirst().size() - WITHOUT_A_COPY)
                     .hasSizeGreaterThan(6);
 
@@ -142,8 +146,106 @@ class ArchiveCopyTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"/orders/,true", "/orders/,false", "/index/,true", "/index/,false"})
+    void theyGoOnWarningWhileAFileCannotBeCopied(String kind, boolean damaged) {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.objectStores.checkEvery(WEEK);
+            archiveSome(shop);
+            shop.idle(120);
+            Map<String, byte[]> files = shop.world.objectStores.files();
+            Map<String, byte[]> sound = new TreeMap<>(files);
+            if (damaged) {
+                files.replaceAll((name, file) -> name.contains(kind) ? BackupFileLossTest.flipped(file) : file);
+            } else {
+                files.keySet().removeIf(name -> name.contains(kind));
+            }
+
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            for (int second = 0; second < 150; second++) {
+                shop.idle(1);
+                assertThat(warnsOfCopies(shop)).as("after %d s", second).isTrue();
+            }
+            assertThat(troubles(shop)).anyMatch(trouble -> trouble.contains(kind));
+
+            files.putAll(sound);
+            shop.idle(130);
+            assertThat(copies(shop)).hasSize(files.size() - WITHOUT_A_COPY);
+            assertThat(warnsOfCopies(shop)).isFalse();
+        });
+    }
+
+    @Test
+    void aCopyWhoseUploadIsCancelledDoesNotCount() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.objectStores.checkEvery(WEEK);
+            archiveSome(shop);
+            shop.world.objectStores.duringEachRead(
+                    _ -> assertThatCode(() -> shop.world.backupStore.cancelUploads("archive-copy"))
+                            .doesNotThrowAnyException());
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            shop.idle(40);
+            assertThat(copies(shop)).isEmpty();
+            assertThat(warnsOfCopies(shop)).isTrue();
+
+            shop.world.objectStores.duringEachRead(_ -> {});
+            shop.idle(90);
+
+            assertThat(copies(shop)).hasSize(shop.world.objectStores.files().size() - WITHOUT_A_COPY);
+            assertThat(warnsOfCopies(shop)).isFalse();
+        });
+    }
+
+    @Test
+    void aDamagedFileThatNoShardNeedsIsNoCauseForAWarning() {
+        withArchivedOrders((shop, _) -> {
+            Map<String, byte[]> files = shop.world.objectStores.files();
+            String sound = files.keySet().stream()
+                    .filter(name -> name.contains("/orders/"))
+                    .findFirst()
+                    .orElseThrow();
+            files.put(sound.replaceFirst("\\w{8}\\.zst", "00000000.zst"), new byte[9]);
+
+            shop.idle(130);
+
+            assertThat(warnsOfCopies(shop)).isFalse();
+        });
+    }
+
+    @Test
+    void afterTheSecretIsLostTheyWarnUntilEveryCopyIsEncryptedAnew() {
+        withArchivedOrders((shop, _) -> {
+            shop.idle(130);
+            var lost = new SecondCopies(shop.world.backupStore, ClusterSecret.of("lost"), () -> {});
+            shop.world.objectStores.checkEvery(WEEK);
+            shop.cutPower(() -> {
+                for (String name : namesOf(copiesAndNotes(shop))) {
+                    assertThatCode(() -> lost.put(name, readCopy(shop, name))).doesNotThrowAnyException();
+                }
+            });
+
+            shop.world.simulation.runUntil(() -> !warnsOfCopies(shop), Duration.ofMinutes(1));
+
+            assertThat(namesOf(copies(shop)))
+                    .allSatisfy(name -> assertThat(readCopy(shop, name))
+                            .isEqualTo(shop.world.objectStores.files().get(name)));
+        });
+    }
+
+    private static List<String> namesOf(Map<String, byte[]> copies) {
+        return copies.keySet().stream()
+                .map(name -> name.substring(SecondCopies.FOLDER.length()))
+                .toList();
+    }
+
+    private static byte[] readCopy(Shop shop, String name) throws IOException {
+        return new SecondCopies(shop.world.backupStore, ClusterSecret.of(Fleet.CLUSTER_SECRET), () -> {})
+                .read(name, 0, 1 << 20);
+    }
+
     private static boolean warnsOfCopies(Shop shop) {
-        return delays(shop).stream().anyMatch(delays -> delays.singleCopies() > 0 || delays.unsureOfCopies());
+        return delays(shop).stream()
+                .anyMatch(delays -> delays.singleCopies() > 0 || delays.uncopiedFiles() > 0 || delays.unsureOfCopies());
     }
 
     @ParameterizedTest
@@ -255,7 +357,14 @@ class ArchiveCopyTest {
                 .toList();
     }
 
-    private static Map<String, byte[]> copies(Shop shop) {
+    /** Those of orders and indexes. */
+    static Map<String, byte[]> copies(Shop shop) {
+        Map<String, byte[]> copies = new TreeMap<>(copiesAndNotes(shop));
+        copies.keySet().removeIf(name -> !name.endsWith(".zst"));
+        return copies;
+    }
+
+    private static Map<String, byte[]> copiesAndNotes(Shop shop) {
         return shop.world.backupStore.files().subMap(SecondCopies.FOLDER, SecondCopies.FOLDER + Character.MAX_VALUE);
     }
 }

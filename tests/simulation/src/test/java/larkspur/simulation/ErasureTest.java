@@ -1024,7 +1024,7 @@ class ErasureTest {
     private static String secondCopiesText(Shop shop) {
         var copies = new SecondCopies(shop.world.backupStore, ClusterSecret.of(Fleet.CLUSTER_SECRET), () -> {});
         StringBuilder text = new StringBuilder();
-        for (String name : BackupTest.named(shop, SecondCopies.FOLDER)) {
+        for (String name : ArchiveCopyTest.copies(shop).keySet()) {
             try {
                 text.append(textOf(copies.read(name.substring(SecondCopies.FOLDER.length()), 0, 1 << 20)));
             } catch (IOException e) {
