@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | unchecked-start | membership | stand-in | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | unchecked-start | membership | stand-in | joint | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -109,12 +109,24 @@ membership() {
   check 0 "$@"
 }
 
+# Node 3 is promoted beside two voters that stay, and with a second change any other leaves.
+joint() {
+  model=membership
+  set -- "$@" -DJOINT -DN=4 -DLEARNERS=1 -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DWRITES=0
+  check 1 "$@" -DCHANGES=2 -DLOSSES=0 -DNO_KEEPING_THE_PAIR
+  check 0 "$@" -DCHANGES=2 -DLOSSES=0
+  check 0 "$@" -DCHANGES=1 -DLEAVERS=0
+  storage=-DHC4 check 0 "$@" -DCHANGES=2
+}
+
 placement() {
   model=placement
   check 1 "$@" -DNO_MACHINES -DNO_ZONES
   check 1 "$@" -DNO_MACHINES
   check 1 "$@" -DNO_ZONES
   check 1 "$@" -DNO_BETTER_LEARNER
+  check 1 "$@" -DNO_PAIR
+  check 1 "$@" -DNO_ENDING_THE_PAIR
   check 0 "$@"
 }
 
@@ -268,6 +280,7 @@ quick() {
   check 0 -DTWIN -DDELETIONS=0 -DWRITES=0
   with_learner 0 -DLEAVERS=0
   check 0 -DN=4 -DSTAND_IN -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=12 -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
+  check 0 -DJOINT -DN=4 -DLEARNERS=1 -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DWRITES=0 -DCHANGES=2 -DLOSSES=0
   model=placement
   check 1 -DNO_MACHINES
   check 0
@@ -287,6 +300,7 @@ case "${1:-}" in
   unchecked-start) shift; unchecked_start "$@" ;;
   membership) shift; membership "$@" ;;
   stand-in) shift; stand_in "$@" ;;
+  joint) shift; joint "$@" ;;
   placement) shift; placement "$@" ;;
   twins) shift; twins "$@" ;;
   fence) shift; fence "$@" ;;
@@ -298,5 +312,5 @@ case "${1:-}" in
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
   way-back) shift; way_back "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; unchecked_start "$@"; membership "$@"; stand_in "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; unchecked_start "$@"; membership "$@"; stand_in "$@"; joint "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
 esac

@@ -19,6 +19,8 @@
  * -DSTAND_IN makes the last node a stand-in: a learner that is sent no entry. In place of ELECTABLE it checks that once a stand-in has
  * taken a voter's place, all others can restart and elect a leader while that voter stays silent. The voter keeps its log meanwhile.
  *
+ * -DJOINT lets a promotion to four voters name two that stay, and that are a quorum by themselves. Neither may leave in the next change.
+ *
  * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
  * start-gate.pml, which StartGate.java does not have, for one orderly stop.
  */
@@ -76,6 +78,12 @@
 byte parent[POSITIONS];
 /* The latest membership in a log, and for such an entry its sets of nodes. */
 byte effective[POSITIONS], voters[POSITIONS], members[POSITIONS];
+#ifdef JOINT
+byte pair[POSITIONS];
+#define pairOf(x) pair[inForce[x]]
+#else
+#define pairOf(x) 0
+#endif
 /* The last index of term u in the log of term t's leader. */
 byte ends[(TERMS + 1) * (TERMS + 1)];
 #define end(t, u) ends[(t) * (TERMS + 1) + (u)]
@@ -87,6 +95,7 @@ byte ends[(TERMS + 1) * (TERMS + 1)];
 #define isMajority(set, all) (2 * count((set) & (all)) > count(all))
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define votersOf(x) voters[inForce[x]]
+#define isQuorum(set, x) (isMajority(set, votersOf(x)) || (pairOf(x) != 0 && ((set) & pairOf(x)) == pairOf(x)))
 #define membersOf(x) members[inForce[x]]
 
 mtype = { FOLLOWER, CANDIDATE, LEADER };
@@ -350,7 +359,7 @@ inline commit(x, entry) {
   set = 0;
   for (i : 0 .. N - 1) { set = set | (match(x, i) >= entry -> only(i) : 0) }
   if
-  :: termOf(entry) == term[x] && entry > commitOf[x] && isMajority(set, votersOf(x)) ->
+  :: termOf(entry) == term[x] && entry > commitOf[x] && isQuorum(set, x) ->
        assert(holds(entry, committed) || holds(committed, entry)); /* KEPT */
        for (i : term[x] + 1 .. TERMS) { assert(end(i, i) == 0 || end(i, term[x]) >= indexOf(entry)) } /* KEPT */
        commitOf[x] = entry; committedBy[term[x]] = entry; committed = max(committed, entry)
@@ -395,7 +404,7 @@ inline checkElectable() {
   for (a : 0 .. N - 1) {
     set = 0;
     for (b : 0 .. N - 1) { set = set | (has(opened, b) && logs[a] >= max(logs[b], floors[b]) -> only(b) : 0) }
-    winners = winners + (has(set & votersOf(a), a) && isMajority(set, votersOf(a)))
+    winners = winners + (has(set & votersOf(a), a) && isQuorum(set, a))
   }
   assert(winners > 0) /* ELECTABLE */
 }
@@ -406,7 +415,12 @@ inline checkElectable() {
 #define isSettled(x) (commitOf[x] == logs[x])
 #endif
 #define mayChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
-#define mayRemove(leader, x) (mayChange(leader) && has(membersOf(leader) & LEAVERS, x) && count(votersOf(leader) & ~only(x)) >= 2)
+#ifdef NO_KEEPING_THE_PAIR
+#define isInPair(leader, x) false
+#else
+#define isInPair(leader, x) has(pairOf(leader), x)
+#endif
+#define mayRemove(leader, x) (mayChange(leader) && !isInPair(leader, x) && has(membersOf(leader) & LEAVERS, x) && count(votersOf(leader) & ~only(x)) >= 2)
 #define isLearner(leader, x) has(membersOf(leader) & ~votersOf(leader), x)
 #ifdef NO_CATCHING_UP
 #define isCaughtUp(leader, x) true
@@ -480,7 +494,7 @@ active proctype group() {
            if
            :: role[a] == CANDIDATE && has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) && hear(a, b) ->
                 meet(a, b) hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
-                if :: isMajority(votes[a], votersOf(a)) -> lead(a) :: else fi
+                if :: isQuorum(votes[a], a) -> lead(a) :: else fi
            :: else
            fi
          }
@@ -499,6 +513,12 @@ active proctype group() {
          :: mayChange(a) && !has(membersOf(a), b) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
          :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && learnersKnowEpochs(a, votersOf(a)) ->
               d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
+#ifdef JOINT
+         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && count(votersOf(a)) == 3 && learnersKnowEpochs(a, votersOf(a)) ->
+              anyOf(votersOf(a), p);
+              d_step { set = votersOf(a) & ~only(p); change(a, votersOf(a) | only(b), membersOf(a)); pair[logs[a]] = set }
+         :: mayChange(a) && pairOf(a) != 0 -> d_step { change(a, votersOf(a), membersOf(a)) }
+#endif
          :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS && (isLearner(a, b) || learnersKnowEpochs(a, votersOf(a) & ~only(b))) ->
               d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
          /* A learner takes a member's place in one step. */

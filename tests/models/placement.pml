@@ -6,6 +6,7 @@
  * Checked in every state:
  *   MACHINES  no machine holds a majority of the voters
  *   ZONES     nor does a zone, unless the directory has wanted two copies in one zone
+ *   SURVIVES  without a stand-in, a promotion to four voters leaves a quorum without any one machine or zone
  *   ARRIVES   while all nodes answer, a group without a stand-in has a step to take until it is on its target
  *   SETTLES   each step gets closer to the target, so that the steps toward it come to an end
  *
@@ -26,7 +27,8 @@
 #define isMajority(set, all) (2 * count((set) & (all)) > count(all))
 #define upToThree(n) ((n) > 3 -> 3 : (n))
 
-byte voters = 7, learner, home = 7, target = 7, silent;
+/* `pair` is the two of four voters that stay, and are a quorum by themselves. */
+byte voters = 7, learner, pair, home = 7, target = 7, silent;
 bool zoneWasShared;
 hidden byte n, machinesShort, zonesShort, best;
 /* Of each node: 0 if it could be promoted, 1 if it is a stand-in, and 2 if it would crowd the voters. */
@@ -63,10 +65,13 @@ inline rankLearners(staying) {
 #define couldCommit(next) isMajority(~silent, next)
 #define isSpare (count(voters) > 3)
 
-byte nextVoters, nextLearner;
+#define survives(lost) (isMajority(~(lost), voters) || (pair != 0 && !(pair & (lost))))
+
+byte nextVoters, nextLearner, nextPair;
+hidden byte mayLeave;
 /* Leaves the step of this kind with node x in nextVoters and nextLearner, or 0 in the first if the rule has none. */
 inline consider(kind, x, y) {
-  nextVoters = 0; nextLearner = 0;
+  nextVoters = 0; nextLearner = 0; nextPair = 0;
   if
   :: kind == 0 && (learner & ~target) ->
        rankLearners(voters);
@@ -75,14 +80,27 @@ inline consider(kind, x, y) {
        :: count(voters) < 3 && mayJoin(x, voters) && rank[x] == best -> nextVoters = voters; nextLearner = only(x)
        :: else
        fi
-  :: kind == 1 && !(learner & ~target) && has(voters & ~target, x) && (isSpare || (has(silent, x) && count(voters) > 2)) ->
+  :: kind == 1 && !(learner & ~target) && has(voters & ~target & ~pair, x) && (isSpare || (has(silent, x) && count(voters) > 2)) ->
        rankLearners(voters & ~only(x));
        if
        :: isSpare || (learner & ~silent) -> nextVoters = voters & ~only(x); nextLearner = learner
        :: !isSpare && !learner && mayJoin(y, voters) && rank[y] == best -> nextVoters = voters & ~only(x); nextLearner = only(y)
        :: else
        fi
-  :: kind == 2 && !isSpare && (learner & target & home & ~silent) -> nextVoters = voters | learner
+  :: kind == 2 && !isSpare && (learner & target & home & ~silent) -> nextVoters = voters | learner;
+#ifndef NO_PAIR
+       for (n : 0 .. N - 1) {
+         judge(voters, nextVoters & ~only(n));
+         nextPair = (allowed && count(voters) == 3 && has(voters & ~target, n) -> voters & ~only(n) : nextPair)
+       }
+#endif
+       skip
+#ifndef NO_ENDING_THE_PAIR
+  :: kind == 2 && pair != 0 ->
+       mayLeave = false;
+       for (n : 0 .. N - 1) { judge(voters, voters & ~only(n)); mayLeave = mayLeave || (allowed && has(voters & ~target & ~pair, n)) }
+       nextVoters = (mayLeave -> 0 : voters)
+#endif
   :: kind == 3 && !isSpare && !(learner & ~target) && mayJoin(x, voters) ->
        rankLearners(voters);
        for (n : 0 .. N - 1) {
@@ -104,7 +122,7 @@ inline measure() {
   rankLearners(voters);
   distance = (learner & ~target -> 4 : 3);
   for (n : 0 .. N - 1) { distance = (has(learner & target, n) -> rank[n] : distance) }
-  distance = distance + 5 * count(voters ^ target)
+  distance = distance + 6 * count(voters ^ target) + (pair != 0)
 }
 
 inline anyOf(nodes, x) {
@@ -146,8 +164,9 @@ active proctype group() {
             d_step {
               consider(what, a, b);
               if
-              :: nextVoters != 0 && couldCommit(voters) ->
-                   measure(); distanceBefore = distance; voters = nextVoters; learner = nextLearner; measure();
+              :: nextVoters != 0 && survives(silent) ->
+                   measure(); distanceBefore = distance; a = count(voters); voters = nextVoters; learner = nextLearner; pair = nextPair; measure();
+                   assert(a != 3 || count(voters) < 4 || target != home || (survives(9) && survives(18) && (zoneWasShared || survives(41)))); /* SURVIVES */
                    assert(distance < distanceBefore) /* SETTLES */
               :: else
               fi;
@@ -160,7 +179,7 @@ active proctype group() {
               assert(found) /* ARRIVES */
             }
        fi;
-       what = 0; a = 0; b = 0; found = false; nextVoters = 0; nextLearner = 0; silent = 0
+       what = 0; a = 0; b = 0; found = false; nextVoters = 0; nextLearner = 0; nextPair = 0; silent = 0
      }
   od
 }

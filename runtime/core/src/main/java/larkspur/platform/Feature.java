@@ -74,6 +74,8 @@ public enum Feature {
     EARLY_BOOKINGS(7),
     /** The feed tells of a dispatch that brings the tracking number. */
     DISPATCH_EVENTS(7),
+    /** In a move, the two voters that stay are a quorum of the four. An earlier release would let one of those two leave next. */
+    JOINT_CHANGES(7),
 
     /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
     LATE_SPLIT_COUNTS(6),

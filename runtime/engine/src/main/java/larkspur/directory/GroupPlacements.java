@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import larkspur.directory.v1.GroupPlacement;
+import larkspur.platform.Feature;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -99,6 +100,7 @@ public final class GroupPlacements {
                 groupPlacement.getRecorded(),
                 !stillDropped(groupPlacement).isEmpty(),
                 groupPlacement.getStarted(),
-                new Spread(clusterMap, groupPlacement)::allows);
+                new Spread(clusterMap, groupPlacement)::allows,
+                Feature.JOINT_CHANGES.isOnAt(clusterMap.clusterVersion()));
     }
 }

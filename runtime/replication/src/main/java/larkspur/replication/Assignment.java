@@ -14,6 +14,7 @@ import larkspur.replication.v1.Membership;
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  * @param keepsApart whether a change from the first voters to the second leaves them on enough machines and in enough zones
+ * @param changesJointly all nodes know what {@link Membership#getPairList} means
  */
 public record Assignment(
         List<Integer> target,
@@ -22,14 +23,15 @@ public record Assignment(
         Membership recorded,
         boolean recordPlan,
         boolean started,
-        BiPredicate<List<Integer>, List<Integer>> keepsApart) {
+        BiPredicate<List<Integer>, List<Integer>> keepsApart,
+        boolean changesJointly) {
     public Assignment {
         target = List.copyOf(target);
         home = List.copyOf(home);
     }
 
     public Assignment(List<Integer> target, long plan, Membership recorded, boolean recordPlan, boolean started) {
-        this(target, target, plan, recorded, recordPlan, started, (_, _) -> true);
+        this(target, target, plan, recorded, recordPlan, started, (_, _) -> true, false);
     }
 
     public Assignment(List<Integer> target, long plan, Membership recorded) {

@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
  * and what is committed. This class reaches past its public interface only to move a follower's indexes back, to send
- * sooner, to give a leader up or keep it, and to step down, none of which Raft's safety depends on, and to say who the members are
- * and how much of a leader's own log is durable.
+ * sooner, to give a leader up or keep it, and to step down, none of which Raft's safety depends on, and to say who the members are,
+ * how much of a leader's own log is durable, and what the pair of a joint change has said.
  */
 final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
@@ -180,6 +180,13 @@ final class Consensus {
             case APPEND -> handle(reader.append(message.getAppend()));
             case APPENDED -> {
                 handle(reader.appended(message.getAppended()));
+                if (isPartner(from)) {
+                    // It confirms reads and this leader's term. How far the pair's logs reach is counted apart.
+                    handle(asPair(reader)
+                            .appended(message.getAppended().toBuilder()
+                                    .clearLastIndex()
+                                    .build()));
+                }
                 if (fromFollower) {
                     sendWhatIsMissing(from);
                 }
@@ -209,6 +216,11 @@ final class Consensus {
                 // for.
                 if (!message.getVote().getPreVote() || message.getTerm() > term()) {
                     handle(reader.vote(message.getVote()));
+                    if (isPartner(from)
+                            && message.getVote().getGranted()
+                            && (message.getVote().getPreVote() ? seeksPreVotes() : isTakingOver())) {
+                        handle(asPair(reader).vote(message.getVote()));
+                    }
                 }
             }
             case TAKE_OVER -> handle(reader.takeOver(message.getTakeOver()));
@@ -249,6 +261,30 @@ final class Consensus {
         return true;
     }
 
+    /** Whether this node and that one are the pair of a joint change. See {@link Member#PAIR}. */
+    private boolean isPartner(int node) {
+        return members.getPairCount() > 0 && members.getPairList().containsAll(List.of(group.self(), node));
+    }
+
+    private RaftMessages.Reader asPair(RaftMessages.Reader partners) {
+        return new RaftMessages.Reader(store, Member.PAIR, partners.term());
+    }
+
+    /** The pair holds what both of its nodes have stored. Returns whether that is more than before. */
+    private boolean matchPair() {
+        if (members.getPairCount() == 0 || !isFollower(Member.PAIR.node())) {
+            return false;
+        }
+        long both = members.getPairList().stream()
+                .mapToLong(node -> node == group.self() ? log.syncedIndex() : matchIndex(node))
+                .min()
+                .orElseThrow();
+        FollowerState pair = follower(Member.PAIR.node());
+        long before = pair.matchIndex();
+        pair.matchIndex(both);
+        return both > before;
+    }
+
     private void handle(RaftMessage message) {
         raft.handle(message);
         executor.drain();
@@ -279,6 +315,7 @@ final class Consensus {
     void forgetAcknowledgements(int node) {
         if (isFollower(node)) {
             follower(node).matchIndex(0);
+            matchPair();
         } else if (isTakingOver() && votedInTerm.remove(node, term())) {
             raft.toFollower(term());
         }
@@ -425,8 +462,8 @@ final class Consensus {
     private void run(boolean heartbeat) {
         executor.drain();
         LeaderState leader = state.leaderState();
-        if (leader != null && leader.flushedLogIndex() < log.syncedIndex()) {
-            leader.flushedLogIndex(log.syncedIndex());
+        if (leader != null && (matchPair() || leader.flushedLogIndex() < log.syncedIndex())) {
+            leader.flushedLogIndex(Math.max(leader.flushedLogIndex(), log.syncedIndex()));
             raft.tryAdvanceCommitIndex();
             executor.drain();
         }
@@ -439,6 +476,9 @@ final class Consensus {
         recordCommitOfMembers();
 
         for (Outgoing next : outgoing) {
+            if (next.to.equals(Member.PAIR)) {
+                continue;
+            }
             int to = Member.nodeOf(next.to);
             switch (next.message) {
                 case AppendEntriesRequest m -> sendAppend(to, m.getQuerySequenceNumber(), heartbeat);

@@ -211,7 +211,7 @@ final class LeaderStore implements Store {
 
     @Override
     public boolean hasLearner() {
-        return consensus.members().getLearnersCount() > 0;
+        return consensus.members().getLearnersCount() > 0 || consensus.members().getPairCount() > 0;
     }
 
     @Override

@@ -8,13 +8,21 @@ import larkspur.replication.v1.Membership;
 
 /** A node, as MicroRaft names it. */
 record Member(int node) implements RaftEndpoint {
+    /**
+     * MicroRaft counts plain majorities. So one of a joint change's pair shows it a fifth voter, which says whatever both of the pair have said.
+     * The other two voters need no such help, since every quorum with one of them has three nodes.
+     */
+    static final Member PAIR = new Member(-2);
+
     /** MicroRaft stops a node that is not a member, so one that has yet to join, or has been removed, is shown as a learner. */
     static RaftGroupMembersView view(Membership membership, int self, long number) {
+        List<Integer> pair = membership.getPairList().contains(self) ? List.of(PAIR.node) : List.of();
         return RaftMessages.MODEL
                 .createRaftGroupMembersViewBuilder()
                 .setLogIndex(number)
-                .setMembers(endpoints(Stream.concat(Memberships.members(membership).stream(), Stream.of(self))))
-                .setVotingMembers(endpoints(membership.getVotersList().stream()))
+                .setMembers(endpoints(Stream.of(Memberships.members(membership), pair, List.of(self))
+                        .flatMap(List::stream)))
+                .setVotingMembers(endpoints(Stream.concat(membership.getVotersList().stream(), pair.stream())))
                 .build();
     }
 

@@ -13,7 +13,10 @@ import larkspur.replication.v1.Membership;
  * two majorities before and after it overlap. A planned move goes through four voters, and never has fewer than three copies.
  * A dead voter instead leaves in the step that adds its replacement as a learner, whose start gate would otherwise wait for it.
  *
- * <p>It leaves no sooner, so that two peers know of every process that passes its gate. If only one did, and lost its disk, a process
+ * <p>The new voter is often on the old one's machine or in its zone, whose loss would take two of the four. So that change is joint: a quorum is
+ * a majority of the three before and of the three after, which the pair that stays is too. Neither of that pair may leave in the next step.
+ *
+ * <p>A dead voter leaves no sooner, so that two peers know of every process that passes its gate. If only one did, and lost its disk, a process
  * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
  * <p>The directory's map trails the group, so a target can come at any step toward an earlier one. Only the leader knows the voters, and so it
@@ -51,27 +54,51 @@ record MembershipChange(
         }
         boolean spare = voters.size() > wanted.size();
         Stream<Membership> removals = voters.stream()
-                .filter(node -> node != leader && !wanted.contains(node))
+                .filter(node -> node != leader
+                        && !wanted.contains(node)
+                        && !now.getPairList().contains(node))
                 .sorted((one, other) -> Boolean.compare(silent.test(other), silent.test(one)))
                 .filter(node -> spare || (silent.test(node) && voters.size() > 2))
-                .map(node ->
-                        voters.stream().filter(voter -> !voter.equals(node)).toList())
+                .map(node -> without(voters, node))
                 .filter(staying -> learners.stream().allMatch(learner -> mayJoin.test(learner, staying)))
                 .flatMap(staying -> withEnoughMembers(staying, learners));
         Stream<Membership> promotions = learners.stream()
                 .filter(node -> !spare && caughtUp.test(node) && mayJoin.test(node, voters))
-                .map(node -> of(with(voters, node), List.of()));
+                .map(node -> promote(node, voters));
         Stream<Membership> additions = withNewLearner(voters)
                 .filter(next -> !spare
                         && learners.stream()
                                 .allMatch(learner ->
                                         useOf(next.getLearners(0), voters).compareTo(useOf(learner, voters)) < 0));
+        // It also ends a joint change that a new target has overtaken.
         Stream<Membership> repetition = Stream.of(of(voters, learners))
-                .filter(_ -> assignment.recordPlan() && assignment.plan() > now.getPlan());
+                .filter(_ -> now.getPairCount() > 0
+                        ? mayLeave(voters).allMatch(now.getPairList()::contains)
+                        : assignment.recordPlan() && assignment.plan() > now.getPlan());
         return Stream.of(removals, promotions, additions, repetition)
                 .flatMap(steps -> steps)
                 .filter(next -> couldCommit(next) && assignment.keepsApart().test(voters, next.getVotersList()))
                 .findFirst();
+    }
+
+    private Membership promote(int learner, List<Integer> voters) {
+        List<Integer> all = with(voters, learner);
+        Membership.Builder next = of(all, List.of()).toBuilder();
+        mayLeave(all)
+                .filter(_ -> assignment.changesJointly() && voters.size() == 3)
+                .findFirst()
+                .ifPresent(leaving -> next.addAllPair(without(voters, leaving)));
+        return next.build();
+    }
+
+    private Stream<Integer> mayLeave(List<Integer> voters) {
+        return voters.stream()
+                .filter(node -> !assignment.target().contains(node)
+                        && assignment.keepsApart().test(voters, without(voters, node)));
+    }
+
+    private static List<Integer> without(List<Integer> voters, int node) {
+        return voters.stream().filter(voter -> voter != node).toList();
     }
 
     private Stream<Membership> withEnoughMembers(List<Integer> voters, List<Integer> learners) {

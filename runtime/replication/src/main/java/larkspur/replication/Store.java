@@ -105,7 +105,7 @@ public interface Store {
      */
     void fork(int shard);
 
-    /** Whether a member is no voter. It may never get the rows, so a group that is forked now could wait for it at each start. */
+    /** Whether a change of members is half done. A learner may never get the rows, so a group that is forked now could wait for it at each start. */
     default boolean hasLearner() {
         return false;
     }
