@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.directory.StandIns.Aim;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.GroupPlacement;
@@ -428,10 +429,13 @@ final class DirectoryLeader implements Store.Leader {
         List<NodeRecord> absent = expected.stream()
                 .filter(seat -> !roll.isPresent(seat.getNode()))
                 .toList();
-        // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
-        boolean believable = 2 * countActive(absent)
-                <= countActive(expected)
-                        + stillDraining.stream().filter(roll::isPresent).count();
+        // If most nodes are silent, and on most machines, the fault is more likely in the network. One machine can have
+        // most of the nodes.
+        List<Integer> missing = active(absent).toList();
+        List<Integer> all = Stream.concat(
+                        active(expected), stillDraining.stream().filter(roll::isPresent))
+                .toList();
+        boolean believable = 2 * missing.size() <= all.size() || 2 * countMachines(missing) <= countMachines(all);
         for (NodeRecord seat : absent) {
             if (believable && roll.isOverdue(seat.getNode())) {
                 change(seat.toBuilder().setState(NodeRecord.State.LOST).build());
@@ -454,10 +458,14 @@ final class DirectoryLeader implements Store.Leader {
                 .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
     }
 
-    private static long countActive(List<NodeRecord> seats) {
+    private static Stream<Integer> active(List<NodeRecord> seats) {
         return seats.stream()
                 .filter(seat -> seat.getState() == NodeRecord.State.ACTIVE)
-                .count();
+                .map(NodeRecord::getNode);
+    }
+
+    private long countMachines(List<Integer> nodes) {
+        return Location.countMachines(nodes.stream().map(clusterMap::locationOf));
     }
 
     private Optional<Release> releaseOf(int node) {
