@@ -29,5 +29,6 @@ The nodes take a capture as proof that the order was confirmed. A capture by han
 
 The first guess was that an order of which only the restored adapter had heard is rare enough to leave. A storm of 350 orders then restored the nodes and the adapters, and left money at Stripe for 8 orders that no shopper knew.
 So each intent now carries its call's caller and position, and the adapter's reading of Stripe's list adds a row for any call that it lacks. Such a row is marked, since it would otherwise hide the loss from the header `Answered`.
+With that alone, the same storm brought declined orders back as `cancelled`, so a lost decline is put back too.
 
 The same can't be done for a refund. All its tries share one idempotency key at Stripe, so they must have the same metadata, and each has another position. A finished order is therefore looked up only before its next refund or shipment.

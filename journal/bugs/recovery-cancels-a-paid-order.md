@@ -6,11 +6,11 @@
 
 **Cause.** The ruling never looked at a dispatch. The adapter put back only authorizations, and the manual left the rest to an operator, with no tool or format.
 
-**Fix.** A dispatch or a refund proves that the order was paid for. The adapter marks each of its captures at Stripe, and puts back a marked capture with its amount, and each refund that has `larkspur_refund`. A total that payment shows to be lower than the order's comes from a lost amendment, so the order takes that total and keeps no address.
+**Fix.** A dispatch or a refund proves that the order was paid for. The adapter marks each of its captures at Stripe, and puts back a marked capture with its amount, and each refund that has `larkspur_refund`. A total that payment shows to be lower than the order's comes from a lost amendment, so the order takes that total and keeps no address. The keys of amended calls say `amended`, so an unpaid order whose new total is unknown is cancelled, and not charged the old one.
 Each intent carries its call's position, so that the adapter lists a lost authorization again, and its order comes back. A finished order is on no list, so after such a restore it is looked up before its next refund or shipment.
 
 **Tests.** `DisagreeingAdapterTest.aDispatchProvesACaptureThatPaymentHasLost` and `aWaitingOrderThatNoListNamesIsLookedUpAndShowsTheTotalThatWasCaptured`, and `RestoredDatabaseTest.aLookUpShowsALostCaptureWithItsAmountAndItsRefunds` `aLookUpTellsAnOrdersOwnCaptureFromOneByHand` and `aLostAuthorizationIsListedForItsCallerAgainAndHidesNoLoss`.
 
 **Cost.** A recovery's look-up reads the order's PaymentIntent, and its refunds if it has any. Each authorization and each reading of Stripe's list make one more query.
 
-**What is left.** A finished order shows a lost refund only once it has been looked up, which `DisagreeingAdapterTest.aRefundThatBothHaveLostShowsAtOnce` shows.
+**What is left.** If the notes have an order's first amendment and lack a later one, only payment's amounts reveal that. A finished order shows a lost refund only once it has been looked up, which `DisagreeingAdapterTest.aRefundThatBothHaveLostShowsAtOnce` shows.

@@ -367,6 +367,15 @@ class RestoredDatabaseTest extends StripeFixture {
                 .isEqualTo(412);
     }
 
+    @Test
+    void aLookUpShowsALostDeclineBeforeTheHoldThatFollowedIt() {
+        authorizeAt(adapter, "first", FakeAccount.EMPTY_CARD);
+        authorize();
+        passTheMarkAndRestore(1);
+
+        assertThat(lookUp().findValuesAsString("result")).containsExactly("declined", "authorized");
+    }
+
     private JsonNode lookUp() {
         return adapter.post("lookup", "none", "'other':1").body();
     }

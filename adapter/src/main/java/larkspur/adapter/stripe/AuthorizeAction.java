@@ -255,7 +255,7 @@ record AuthorizeAction(Intents intents, IntentCopy copy, Refusals refusals, Reco
                 : failure;
     }
 
-    private static long createdAt(PaymentIntent intent) {
+    static long createdAt(PaymentIntent intent) {
         return requireNonNullElse(intent.getCreated(), 0L);
     }
 

@@ -3,6 +3,7 @@ package larkspur.adapter.stripe;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.Refund;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans plans) {
     private static final Pattern REFUND_ID = Pattern.compile("ref_[0-9a-f]{32}");
 
+    private record Lost(IntentCopy.Row row, Attempt call, long createdAt) {}
+
     /** Covers the other orders under the call's client key too, since the last guard counts those. Returns the order's own lost holds. */
     List<Attempt> reconcile(Call call) throws ProviderFailure {
         String customer = call.text("customer");
@@ -34,32 +37,41 @@ record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans pl
         return lost;
     }
 
-    /** Stores the holds that no key has, and returns the order's own. */
+    /** Stores the holds and declines that no key has, and returns the order's own. */
     List<Attempt> putBackHolds(String order, String customer, @Nullable String clientKeyDigest) throws ProviderFailure {
         copy.catchUp();
-        List<Attempt> own = new ArrayList<>();
+        List<Lost> lost = new ArrayList<>();
         for (IntentCopy.Row row : copy.withoutKeys(order, customer, clientKeyDigest)) {
-            Optional<Attempt> hold = copy.takeAsLost(row) ? settle(row) : Optional.empty();
-            hold.ifPresent(found -> plans.putBack(found, row.order(), customer, row.clientKeyDigest()));
-            hold.filter(_ -> row.order().equals(order)).ifPresent(own::add);
+            if (copy.takeAsLost(row)) {
+                settle(row).ifPresent(lost::add);
+            }
         }
-        return own;
+        // The nodes go by the latest authorization, and one that stands has followed any decline.
+        lost.sort(Comparator.comparing((Lost each) -> each.call.ended("authorized"))
+                .thenComparingLong(Lost::createdAt));
+        lost.forEach(each -> plans.putBack(each.call, each.row.order(), customer, each.row.clientKeyDigest()));
+        return lost.stream()
+                .filter(each -> each.row.order().equals(order))
+                .map(Lost::call)
+                .toList();
     }
 
     /** An intent that holds nothing yet is cancelled, since its confirmation may still be on its way, or come from its shopper. */
-    private Optional<Attempt> settle(IntentCopy.Row row) throws ProviderFailure {
+    private Optional<Lost> settle(IntentCopy.Row row) throws ProviderFailure {
         Plan plan = planOf(row);
-        PaymentIntent intent = intents.read(plan);
-        if (!Holds.stands(intent) && Status.of(intent) != Status.CANCELED) {
-            intent = intents.cancel(plan);
-        }
-        if (!Holds.stands(intent)) {
+        PaymentIntent found = intents.read(plan);
+        PaymentIntent intent =
+                Holds.stands(found) || Status.of(found) == Status.CANCELED ? found : intents.cancel(plan);
+        Optional<Verdict> verdict = Holds.stands(intent)
+                ? Optional.of(withAmount(Holds.authorized(intent), intent, intent.getAmount()))
+                : AuthorizeAction.verdictOf(found);
+        if (verdict.isEmpty()) {
             copy.spend(row.intent());
             return Optional.empty();
         }
         String key = Metadata.get(intent.getMetadata(), Metadata.KEY).orElse(row.intent());
-        Verdict verdict = withAmount(Holds.authorized(intent), intent, intent.getAmount());
-        return Optional.of(new Attempt(key, Operation.AUTHORIZE, Optional.of(plan), Optional.of(verdict)));
+        Attempt call = new Attempt(key, Operation.AUTHORIZE, Optional.of(plan), verdict);
+        return Optional.of(new Lost(row, call, AuthorizeAction.createdAt(intent)));
     }
 
     /** Stores what has become of a hold. A capture by hand is left out, since the nodes would take it as proof that the order was confirmed. */

@@ -104,8 +104,7 @@ final class RecoveredOrder {
         order.tx().takeParked(order.subject().key());
         Acceptance.timeIn(ledger.calls()).ifPresent(order::learnAcceptedAt);
         order.change(state -> {
-            state.paymentReference =
-                    ledger.latestAuthorization().map(Verdict::getReceipt).orElse(state.paymentReference);
+            state.paymentReference = paymentReference();
             // Each hold after the first took a replay.
             state.replays = state.replays
                     .atLeast(ledger.holdsMade() - 1)
@@ -160,6 +159,15 @@ final class RecoveredOrder {
             ErasureNotes.recover(order);
         }
         return unasked;
+    }
+
+    /** Another card may have followed the latest authorization that has a verdict. Its hold's reference must then not be taken for an older one. */
+    private String paymentReference() {
+        return ledger.latestAuthorization()
+                .map(latest -> Effect.HOLD.isMadeIn(latest) || !CardKeys.wasFollowed(latest, ledger.calls())
+                        ? latest.getReceipt()
+                        : stored.hasBeenAuthorized() || stored.isFinal() ? stored.paymentReference : "")
+                .orElse(stored.paymentReference);
     }
 
     private void end(Fact.Ending ending) {

@@ -47,7 +47,7 @@ final class Ruling {
         if (ledger.wasUndoneAtWarehouse() && stored.status != Status.REJECTED) {
             return Optional.of(new Fact.Cancelled(Reason.NO_REASON));
         }
-        if (ledger.isBookedAndPassed() || stored.status == Status.CONFIRMED) {
+        if ((ledger.isBookedAndPassed() && knowsItsTotal(stored, ledger)) || stored.status == Status.CONFIRMED) {
             return Optional.of(confirmation(ledger));
         }
         // Only a finished order can be erased, and the providers have deleted the calls that say how this one ended.
@@ -57,12 +57,18 @@ final class Ruling {
         return Optional.empty();
     }
 
-    /** An open order is cancelled unless it has its basket, nobody has asked to cancel it, and no other order has a better right to its key. */
+    /** An open order is cancelled unless it has its basket and its total, nobody has asked to cancel it, and no other order has a better right to its key. */
     static boolean canGoOn(OrderState stored, boolean hasBasket, RecoveryNote note, Ledger ledger) {
         return hasBasket
+                && knowsItsTotal(stored, ledger)
                 && !note.getWasArchived()
                 && !stored.wishes(Decision.CANCELLED)
                 && (!note.getKeyContested() || ledger.hasAnyEffect());
+    }
+
+    /** An order whose amendment is lost would be charged for the goods that it has dropped, unless its hold shows the lower total. */
+    private static boolean knowsItsTotal(OrderState stored, Ledger ledger) {
+        return !ledger.showsUnknownAmendment(stored) || ledger.lowestTotal().orElse(stored.total) < stored.total;
     }
 
     private static Ending confirmation(Ledger ledger) {

@@ -62,7 +62,7 @@ public final class RecoveredWaits {
         if (ledger.wasCaptureAsked()) {
             passUnnoted(order, _ -> true);
         }
-        RecoveredAmendments.takeUnnoted(order, ledger, mayLackAmendment);
+        RecoveredAmendments.takeUnnoted(order, ledger, mayLackAmendment || ledger.showsUnknownAmendment(order.state()));
     }
 
     /** An adapter that was restored may have lost the note of a wait that the order has left. */

@@ -77,6 +77,51 @@ class DisagreeingAdapterTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBookedOrderWhoseAmendmentIsLostIsNotChargedItsEarlierTotal(boolean waitsBeforeConfirm) {
+        unjudged(shop -> {
+            SeenOrder order = waitsBeforeConfirm ? waiting(shop, "shipping", "confirm") : waiting(shop, "shipping");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            shop.fail("refuse capture");
+            shop.decide(Amenders.amending(order, "shipping", oneUnit()));
+            shop.idle(1);
+
+            shop.world.backups.restore(copy, () -> {
+                shop.heal();
+                lose(shop, WAREHOUSE, "unbook");
+            });
+            shop.awaitRecovery();
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            assertThat(shop.executed()).contains("unbook", "void").doesNotContain("capture");
+        });
+    }
+
+    @Test
+    void anOrderKeepsTheReferenceOfASecondCardWhoseVerdictIsLost() {
+        unjudged(shop -> {
+            SeenOrder order = waiting(shop, "shipping");
+            String reference = shop.read(order).getPaymentReference();
+            String calls = """
+                    {"verdicts": [{"key": "ID-authorize-try1", "operation": "authorize", "result": "declined", "payment_reference": "first"}],
+                     "unanswered": [{"key": "ID-authorize-card7-try2", "operation": "authorize"}]}""";
+            shop.world.providers.loseFences(PAYMENT, 0);
+            shop.world.providers.rewriteAnswers(
+                    PAYMENT, body -> body.contains("verdicts") ? calls.replace("ID", order.getId()) : body);
+            shop.idle(5);
+            shop.world.fleet.closures().giveCause();
+            shop.world.recoveries.recoverAll();
+            shop.awaitRecovery();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getPaymentReference)
+                    .containsExactly("pending", reference);
+        });
+    }
+
     @Test
     void aRefundThatBothHaveLostIsFoundBeforeTheNext() {
         unjudged(shop -> {
