@@ -71,9 +71,7 @@ final class Pruner {
                 EffectReader row = rows.row();
                 boolean isNew =
                         rules instanceof SealedTable.Listed listed && listed.millisOf(row.keyInTable()) > latestMillis;
-                if (!isNew
-                        && (row.kind() == Effect.Kind.DELETE
-                                || rules.examine(row.keyInTable(), row.value()).erases())) {
+                if (!isNew && removes(row, rules)) {
                     Key key = row.toKey();
                     walks.forEach(walk -> walk.remove(key));
                 }
@@ -83,12 +81,17 @@ final class Pruner {
         walks.forEach(walk -> walk.passFilesBefore(walk.run.files.size()));
     }
 
-    /** Goes through one run in the order of its keys. */
+    private static boolean removes(EffectReader row, SealedTable rules) {
+        return row.kind() == Effect.Kind.DELETE
+                || rules.examine(row.keyInTable(), row.value()).erases();
+    }
+
+    /** Goes through one run in the order of its keys. It keeps no keys, since all runs are walked at once, past millions of deletes. */
     private final class Walk {
         private final SealedRun run;
         private final SealedTable rules;
-        /** Those of the current file. */
-        private final Set<Key> unwanted = new HashSet<>();
+        /** Whether the current file has a row that must go. */
+        private boolean hasUnwanted;
 
         private int current;
 
@@ -99,31 +102,36 @@ final class Pruner {
 
         void remove(Key key) {
             passFilesBefore(run.numberOf(key, key.head()));
-            // A look-up decompresses a block. Once the file must be rewritten, a key that it lacks does no harm.
-            if (!unwanted.isEmpty() || reads.find(List.of(run), key, block, true)) {
-                unwanted.add(key);
-            }
+            // A look-up decompresses a block, so none is made once the file must be rewritten.
+            hasUnwanted = hasUnwanted || reads.find(List.of(run), key, block, true);
         }
 
         void passFilesBefore(int number) {
             for (; current < number; current++) {
                 SealedFile file = run.files.get(current);
-                if (!unwanted.isEmpty() || ranges.overlaps(file.summary.firstKey(), file.summary.lastKey())) {
+                if (hasUnwanted || ranges.overlaps(file.summary.firstKey(), file.summary.lastKey())) {
                     rewrite(file);
-                    unwanted.clear();
+                    hasUnwanted = false;
                 }
             }
         }
 
         private void rewrite(SealedFile old) {
             Key from = old.summary.firstKey();
-            FileCursor rows = new FileCursor(old.open(true), 0, Key.startOf(run.table + 1), blocks);
+            Key end = Key.startOf(run.table + 1);
+            FileCursor rows = new FileCursor(old.open(true), 0, end, blocks);
             RunWriter writer = new RunWriter(set, rules, Long.MAX_VALUE);
-            try (writer) {
+            try (writer;
+                    MergedFiles newer = new MergedFiles(inputs, from, end, blocks)) {
+                boolean hasNewer = hasUnwanted && newer.seek(from);
                 for (boolean more = rows.seek(from, from.head(), OptionalLong.empty()); more; more = rows.next()) {
                     EffectReader row = rows.row();
-                    Key key = row.toKey();
-                    if (!unwanted.contains(key) && ranges.endOf(key) == null) {
+                    while (hasNewer && newer.row().compareTo(row) < 0) {
+                        hasNewer = newer.next();
+                        afterRow.accept(writer.sizeBytes());
+                    }
+                    boolean unwanted = hasNewer && newer.row().compareTo(row) == 0 && removes(newer.row(), rules);
+                    if (!unwanted && ranges.endOf(row.toKey()) == null) {
                         dropEmptied();
                         writer.add(row, rules.examine(row.keyInTable(), row.value()));
                     }
