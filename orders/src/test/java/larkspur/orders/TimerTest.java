@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import larkspur.spi.Table;
 import larkspur.spi.Timer;
@@ -22,6 +23,7 @@ class TimerTest {
     private final Timer<StringValue> timer = new Timer<>(new Table<>('w', StringValue.getDefaultInstance()));
     private final List<String> fired = new ArrayList<>();
     private String poison = "";
+    private boolean hasRoom = true;
 
     @Test
     void timeoutsFireOnceAndInOrderUnlessTheyAreCancelled() {
@@ -37,6 +39,18 @@ class TimerTest {
         assertThat(fired).containsExactly("first", "second");
         assertThat(fireAt(30)).isFalse();
         assertThat(fired).containsExactly("first", "second", "last");
+    }
+
+    @Test
+    void aStoreWithoutRoomFiresOneTimeoutInEachRoundAndLosesNone() {
+        set(10, LOW, "first");
+        set(20, LOW, "second");
+        hasRoom = false;
+
+        assertThat(fireAt(30)).isTrue();
+        assertThat(fired).containsExactly("first");
+        assertThat(fireAt(30)).isFalse();
+        assertThat(fired).containsExactly("first", "second");
     }
 
     @Test
@@ -84,11 +98,19 @@ class TimerTest {
 
     private boolean fireAt(long now) {
         bench.elapsedMillis = now;
-        Transactions store = piece -> {
-            try {
-                return Optional.of(piece.test(bench.payment));
-            } catch (IllegalStateException _) {
-                return Optional.empty();
+        Transactions store = new Transactions() {
+            @Override
+            public Optional<Boolean> attempt(Predicate<Transaction> piece) {
+                try {
+                    return Optional.of(piece.test(bench.payment));
+                } catch (IllegalStateException _) {
+                    return Optional.empty();
+                }
+            }
+
+            @Override
+            public boolean hasRoom() {
+                return hasRoom;
             }
         };
         return timer.fire(store, Transaction::elapsedMillis, 2, (_, _, name) -> {

@@ -3,6 +3,7 @@ package larkspur.intake.storefront;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -26,7 +27,7 @@ import larkspur.spi.Transactions;
  * transaction. The count has rows of its own, since the orders may be archived before the sale ends.
  */
 public final class Claims {
-    /** It bounds a row, which has an entry for each order. */
+    /** It bounds the uses of a row that are in force, and those that have ended are kept only up to the same number. */
     public static final int HIGHEST_LIMIT = 1000;
 
     private static final Timer<Empty> ENDS = new Timer<>(Tables.CLAIM_ENDS);
@@ -65,12 +66,14 @@ public final class Claims {
         for (Claim claim : claims) {
             if (tx.wallMillis() < claim.getUntil()) {
                 ByteString key = keyOf(order.customer(), claim);
-                ClaimRow.Builder row = without(tx, key, use -> use.getOrderStamp() == order.stamp() || isOver(tx, use));
+                ClaimRow.Builder row = without(
+                        Tables.CLAIMS.getOrEmpty(tx, key),
+                        use -> use.getOrderStamp() == order.stamp() || isOver(tx, use));
                 row.addUsesBuilder()
                         .setOrderStamp(order.stamp())
                         .setQuantity(claim.getQuantity())
                         .setUntil(claim.getUntil());
-                Tables.CLAIMS.put(tx, key, row.build());
+                Tables.CLAIMS.put(tx, key, bounded(tx, row));
                 ENDS.set(tx, claim.getUntil() + KEPT_MILLIS, key, Empty.getDefaultInstance());
             }
         }
@@ -109,7 +112,11 @@ public final class Claims {
     }
 
     private static void drop(Transaction tx, ByteString key, Predicate<Use> gone) {
-        ClaimRow rest = without(tx, key, gone).build();
+        ClaimRow row = Tables.CLAIMS.getOrEmpty(tx, key);
+        ClaimRow rest = bounded(tx, without(row, gone));
+        if (rest.getUsesCount() == row.getUsesCount()) {
+            return;
+        }
         if (rest.getUsesCount() == 0) {
             Tables.CLAIMS.delete(tx, key);
         } else {
@@ -117,11 +124,30 @@ public final class Claims {
         }
     }
 
-    private static ClaimRow.Builder without(Transaction tx, ByteString key, Predicate<Use> gone) {
+    /**
+     * Drops the uses that ended first. If the clock is ahead and one of those is really in force, then so are all that stay, and they use
+     * up any limit.
+     */
+    private static ClaimRow bounded(Transaction tx, ClaimRow.Builder row) {
+        int excess = row.getUsesCount() - HIGHEST_LIMIT;
+        if (excess <= 0) {
+            return row.build();
+        }
+        List<Use> uses = row.getUsesList().stream()
+                .sorted(Comparator.comparingLong(Use::getUntil))
+                .toList();
+        int ended = (int) uses.stream()
+                .limit(excess)
+                .filter(use -> use.getUntil() <= tx.wallMillis())
+                .count();
         return ClaimRow.newBuilder()
-                .addAllUses(Tables.CLAIMS.getOrEmpty(tx, key).getUsesList().stream()
-                        .filter(gone.negate())
-                        .toList());
+                .addAllUses(uses.subList(ended, uses.size()))
+                .build();
+    }
+
+    private static ClaimRow.Builder without(ClaimRow row, Predicate<Use> gone) {
+        return ClaimRow.newBuilder()
+                .addAllUses(row.getUsesList().stream().filter(gone.negate()).toList());
     }
 
     private static ByteString keyOf(String customer, Claim claim) {

@@ -70,7 +70,7 @@ public record Timer<M>(Table<M> table) {
     }
 
     /**
-     * Handles the earliest timeouts that are due, each in a transaction of its own.
+     * Handles the earliest timeouts that are due, each in a transaction of its own, for as long as the store has room for their writes.
      *
      * @param clock the present, on the clock that the timeouts were set by
      * @return whether more may be due
@@ -89,7 +89,7 @@ public record Timer<M>(Table<M> table) {
             foreign.forEach(timeout -> cancel(tx, timeout.dueMillis, timeout.subject));
             return true;
         });
-        for (Timeout<M> timeout : due) {
+        boolean someAreLeft = store.whileRoom(due, timeout -> {
             ByteString subject = timeout.subject;
             boolean threw = store.attempt(tx -> {
                         cancel(tx, timeout.dueMillis, subject);
@@ -108,8 +108,8 @@ public record Timer<M>(Table<M> table) {
                     return true;
                 });
             }
-        }
-        return due.size() == most || foreign.size() == DROPPED_AT_A_TIME;
+        });
+        return someAreLeft || due.size() == most || foreign.size() == DROPPED_AT_A_TIME;
     }
 
     /** For a timer whose few and short timeouts are all that keeps their subjects open, so that a split must read them. */

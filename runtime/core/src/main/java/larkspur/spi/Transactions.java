@@ -1,5 +1,6 @@
 package larkspur.spi;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -18,6 +19,27 @@ public interface Transactions {
      */
     default boolean inSpareTime(IntPredicate work) {
         return work.test(Integer.MAX_VALUE);
+    }
+
+    /** False once the pieces so far have written as many bytes as the store may have uncommitted. */
+    default boolean hasRoom() {
+        return true;
+    }
+
+    /**
+     * Works through the items until the store has no {@linkplain #hasRoom room}. The first always gets its turn, so that no kind of work
+     * starves behind another.
+     *
+     * @return whether any were left
+     */
+    default <T> boolean whileRoom(List<T> items, Consumer<T> work) {
+        for (int index = 0; index < items.size(); index++) {
+            if (index > 0 && !hasRoom()) {
+                return true;
+            }
+            work.accept(items.get(index));
+        }
+        return false;
     }
 
     /** False while the node is busy, as in a sale. Work that can wait should then go slowly. */

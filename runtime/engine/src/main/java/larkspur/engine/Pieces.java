@@ -39,6 +39,11 @@ final class Pieces implements Transactions {
     }
 
     @Override
+    public boolean hasRoom() {
+        return store.backpressure().isFlowing();
+    }
+
+    @Override
     public boolean hasTimeToSpare() {
         return store.world().loop().load().headroom(LoadMonitor.Priority.UPKEEP) >= 1;
     }
