@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import larkspur.replication.Limits;
+
 /**
  * Divides the memory that a node may use. The kernel ends a process that takes more without a word, so a node that can't fit refuses to start.
  *
@@ -17,8 +19,31 @@ record NodeMemory(long totalBytes, long heapBytes) {
     /** Nodes may share a large machine, and a page that is not cached still comes quickly from the kernel's cache there. */
     private static final long MOST_INDEX_BYTES = 2L << 30;
 
+    /** For requests, log entries and calls, which shrink less than the heap does. */
+    private static final long HEAP_BESIDE_ROWS_BYTES = 512L << 20;
+
+    private static final int PARTS_FOR_ROWS = 8;
+    private static final long LEAST_ROWS_BYTES = 24L << 20;
+
     static NodeMemory ofThisProcess() {
         return new NodeMemory(MachineShare.memoryBytes(), Runtime.getRuntime().maxMemory());
+    }
+
+    /**
+     * The limits for this heap. While the disk is behind, recent rows take four times their allowance: twice that for those that are being
+     * written, and as much again for later ones.
+     */
+    Limits fit(Limits full) {
+        long rowsBytes = Math.clamp(
+                (heapBytes - HEAP_BESIDE_ROWS_BYTES) / PARTS_FOR_ROWS, LEAST_ROWS_BYTES, full.recentRowsBytes());
+        return new Limits(
+                full.segmentBytes(),
+                full.keptSegments(),
+                rowsBytes,
+                full.checkpointAge(),
+                full.chunkBytes(),
+                full.snapshotBytesPerSecond(),
+                full.logIsApart());
     }
 
     /** @throws IllegalArgumentException if the node does not fit */

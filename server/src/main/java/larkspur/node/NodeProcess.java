@@ -214,7 +214,7 @@ final class NodeProcess {
                 settings.id(),
                 settings.dataDir(),
                 random,
-                room.limits(),
+                NodeMemory.ofThisProcess().fit(room.limits()),
                 SealedTables.sealing(),
                 indexes,
                 room::isShortWith);
