@@ -15,6 +15,10 @@ public final class Times {
 
     private static final int DAY_MILLIS = 86_400_000;
     private static final int MILLISECOND_DIGITS = 3;
+    private static final long FIRST_MILLIS =
+            Instant.parse("0000-01-01T00:00:00Z").toEpochMilli();
+    private static final long LAST_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
     // Where the parts lie in the quoted text.
     private static final String LAYOUT = "'yyyy-MM-ddTHH:mm:ss.SSSZ'";
@@ -47,7 +51,9 @@ public final class Times {
         return Arrays.copyOfRange(quoted(epochMillis), 1, text.length - 1);
     }
 
-    private byte[] quoted(long epochMillis) {
+    /** A time outside the years that RFC 3339 has is written as the nearest one within them. */
+    private byte[] quoted(long anyMillis) {
+        long epochMillis = Math.clamp(anyMillis, FIRST_MILLIS, LAST_MILLIS);
         if (day != Math.floorDiv(epochMillis, DAY_MILLIS)) {
             startDay(epochMillis);
         }

@@ -14,6 +14,11 @@ class TimesTest {
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
 
     @Test
+    void aTimeBeyondTheYear9999IsWrittenAsItsEnd() {
+        assertThat(new Times().ascii(Long.MAX_VALUE)).asString(UTF_8).isEqualTo("9999-12-31T23:59:59.999Z");
+    }
+
+    @Test
     void agreesWithTheJdkWithinAMinuteAndAcrossOthers() {
         Times times = new Times();
         Random random = new Random(1);

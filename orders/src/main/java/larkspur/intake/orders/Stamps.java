@@ -25,6 +25,10 @@ public final class Stamps {
         return firstAt(millis) | (1L << FINE_BITS) - 1;
     }
 
+    public static boolean canHold(long millis) {
+        return millis(firstAt(millis)) == millis;
+    }
+
     public static long millis(long stamp) {
         return stamp >>> FINE_BITS;
     }
