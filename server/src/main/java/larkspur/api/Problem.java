@@ -301,6 +301,10 @@ final class Problem extends RuntimeException {
         return UNPRINTABLE.matcher(cut).replaceAll("?");
     }
 
+    boolean isOverload() {
+        return code.equals("overloaded");
+    }
+
     private static Problem refused(String code, String cause) {
         return new Problem(503, code, cause + " No order exists under this key.").retryAfter(5, 30);
     }

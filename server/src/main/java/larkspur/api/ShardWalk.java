@@ -79,7 +79,11 @@ final class ShardWalk<T> {
                 shard,
                 source.request(from, limit - entries.size()),
                 Duration.ZERO,
-                _ -> {
+                problem -> {
+                    if (problem.isOverload()) {
+                        call.fail(problem);
+                        return;
+                    }
                     unanswered.add(shard);
                     goOn(OrderKeys.startOf(shards.map().rangeOf(shard).end()));
                 },

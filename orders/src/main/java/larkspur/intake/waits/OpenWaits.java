@@ -21,6 +21,7 @@ public final class OpenWaits {
     private static final int MOST_ROWS = 2048;
 
     private static final int MOST_ORDERS = 128;
+    private static final int MOST_BASKET_BYTES = 256 << 10;
 
     private OpenWaits() {}
 
@@ -38,8 +39,12 @@ public final class OpenWaits {
         int names = request.getName().isEmpty() ? ANY_NAME.getValue() : bitOf(request.getName());
         int[] rows = {0};
         int[] orders = {0};
+        int[] bytes = {0};
         Timeouts.TIMER.scan(tx, request.getFrom().substring(Short.BYTES), timeout -> {
-            if (++rows[0] > MOST_ROWS || orders[0] == MOST_ORDERS || page.getWaitsCount() >= request.getLimit()) {
+            if (++rows[0] > MOST_ROWS
+                    || orders[0] == MOST_ORDERS
+                    || bytes[0] >= MOST_BASKET_BYTES
+                    || page.getWaitsCount() >= request.getLimit()) {
                 page.setNext(OrderKeys.startOf(firstBucket).concat(timeout.place()));
                 return false;
             }
@@ -49,7 +54,10 @@ public final class OpenWaits {
                     && order.bucket() >= firstBucket
                     && tx.range().contains(order.bucket())) {
                 orders[0]++;
-                StoredOrder.find(tx, order).ifPresent(found -> add(found, request.getName(), page));
+                StoredOrder.find(tx, order).ifPresent(found -> {
+                    bytes[0] += found.basket().size();
+                    add(found, request.getName(), page);
+                });
             }
             return true;
         });

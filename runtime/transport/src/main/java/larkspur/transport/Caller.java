@@ -246,7 +246,7 @@ final class Caller extends ByteToMessageDecoder {
         }
     }
 
-    private void holdUnsent() {
+    void holdUnsent() {
         long change = outflow.unsentBytes() - heldUnsentBytes;
         heldUnsentBytes += change;
         hold(change);

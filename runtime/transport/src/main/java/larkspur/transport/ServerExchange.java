@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
 
 /** One request on a server, from its head to the end of its answer. A subclass writes the answer in its protocol. */
@@ -150,6 +151,7 @@ abstract class ServerExchange implements Exchange {
             // A length in a 304 would have to be that of the body which it leaves out.
             int length = response.status() == HttpResponse.NOT_MODIFIED ? -1 : content.length;
             writeWhole(response.status(), response.headers(), length, isHead() ? HttpRequest.NO_BODY : content);
+            countUnsent(length);
         }
     }
 
@@ -160,6 +162,7 @@ abstract class ServerExchange implements Exchange {
         } else if (beginAnswer()) {
             complete = true;
             writeAtOnce(status, fields, bytes, length);
+            countUnsent(length);
         }
     }
 
@@ -242,6 +245,13 @@ abstract class ServerExchange implements Exchange {
         }
         answered = true;
         return !abandoned && caller.channel.isOpen();
+    }
+
+    /** The flush counts unsent bytes too, but one turn's large answers could use up the direct memory before it. */
+    private void countUnsent(int answerBytes) {
+        if (answerBytes > ReadRate.SMALL_BYTES) {
+            caller.holdUnsent();
+        }
     }
 
     private boolean offersKey() {

@@ -2,11 +2,11 @@ package larkspur.engine.routing;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import larkspur.engine.flow.Admission;
 import larkspur.engine.flow.Backpressure;
@@ -61,8 +61,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final Loop loop;
     private final MemoryBudget budget;
     private final ReadRate rate;
-    /** Requests that hold memory for a large, unconfirmed reply, oldest first. A deposed store never calls back, so {@link #serve} releases theirs. */
-    private final Queue<Visit> holding = new ArrayDeque<>();
+    /** Requests that are large or have a large, unconfirmed reply, oldest first. A deposed store never calls back, so {@link #serve} releases theirs. */
+    private final SequencedSet<Visit> holding = new LinkedHashSet<>();
 
     private final RequestHandler<Q, R> service;
     private final Function<StoreId, @Nullable ServiceStore> stores;
@@ -88,8 +88,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
     /** The term is only handed back with the reply. */
     void serve(StoreId id, Q request, int term, long waitNanos, Requester<R> requester) {
-        while (!holding.isEmpty() && holding.element().isOver()) {
-            holding.remove().release();
+        while (!holding.isEmpty() && !holding.getFirst().store.isCurrent()) {
+            holding.getFirst().release();
         }
         ServiceStore store = stores.apply(id);
         if (store == null) {
@@ -109,12 +109,16 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         if (earlier != null && earlier.store.isCurrent()) {
             return;
         }
-        Backpressure backpressure = store.backpressureOn(service.weightOf(request));
-        if (!admits(backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
-            requester.trouble(Trouble.OVERLOADED);
+        int weight = service.weightOf(request);
+        Backpressure backpressure = store.backpressureOn(weight);
+        Visit visit = new Visit(store, request, bucket, term, waitNanos, requester);
+        if (!visit.holdRequest(weight)
+                || !admits(backpressure, request)
+                || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+            visit.giveUp(Trouble.OVERLOADED);
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
-            backpressure.whenRoom(new Visit(store, request, term, waitNanos, requester));
+            backpressure.whenRoom(visit);
         }
     }
 
@@ -155,15 +159,22 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private final int term;
         private final Requester<R> requester;
         private final String reader;
+        private final int bucket;
+        /** Whether its reply has yet to be charged. New work is not, since its reply is no larger than its request. */
+        private boolean owesForReply;
+
         private Loop.@Nullable Timer timer;
         private int heldBytes;
         private int fetches;
         private Duration waitedForRoom = Duration.ZERO;
 
-        Visit(ServiceStore store, Q request, int term, long waitNanos, Requester<R> requester) {
+        Visit(ServiceStore store, Q request, int bucket, int term, long waitNanos, Requester<R> requester) {
             this.store = store;
             this.request = request;
             this.reader = service.readerOf(request);
+            this.bucket = bucket;
+            this.owesForReply =
+                    !reader.isEmpty() || (bucket != RequestHandler.NO_BUCKET && !service.isSheddable(request));
             this.mayWait = waitNanos > 0;
             this.waitUntilNanos = mayWait ? cameNanos + waitNanos : 0;
             this.term = term;
@@ -177,23 +188,25 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 timer = null;
                 waitingCount--;
                 waitingById.remove(requester.id(), this);
-                release();
+                if (!reader.isEmpty()) {
+                    budget.release(reader, WAIT_BYTES);
+                }
             }
             if (!store.isCurrent()) {
                 return;
             }
             if (requester.isGone() || (!mayWait && loop.recentNanos() - cameNanos >= Requests.PATIENCE.toNanos())) {
-                requester.trouble(Trouble.FAILED);
+                giveUp(Trouble.FAILED);
             } else if (store.fence().isAboutToServe() && loop.recentNanos() - cameNanos < GRACE.toNanos()) {
                 answerAfterAPause();
             } else if (!store.fence().isServing() && !service.isServedWhileClosed(request)) {
-                requester.trouble(store.fence().isAboutToServe() ? Trouble.FAILED : Trouble.CLOSED);
-            } else if (!reader.isEmpty() && !rate.allows(reader)) {
-                requester.trouble(Trouble.OVERLOADED);
+                giveUp(store.fence().isAboutToServe() ? Trouble.FAILED : Trouble.CLOSED);
+            } else if (owesForReply && !rate.allows(holder())) {
+                giveUp(Trouble.OVERLOADED);
             } else {
                 RuntimeException failure = attempt();
                 if (failure != null) {
-                    requester.trouble(failure instanceof FileAbsent ? Trouble.FILE_ABSENT : Trouble.FAILED);
+                    giveUp(failure instanceof FileAbsent ? Trouble.FILE_ABSENT : Trouble.FAILED);
                 }
             }
         }
@@ -234,9 +247,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
             if (dropped && ageNanos < GRACE.toNanos()) {
                 answerAfterAPause();
-            } else if (dropped
-                    || (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply))))) {
-                requester.trouble(Trouble.OVERLOADED);
+            } else if (dropped || !(waitNanos > 0 && !reader.isEmpty() ? holdWait() : holdReply(reply))) {
+                if (reader.isEmpty()) {
+                    tx.drop();
+                }
+                giveUp(Trouble.OVERLOADED);
             } else if (waitNanos > 0) {
                 waitingCount++;
                 waitingById.put(requester.id(), this);
@@ -274,29 +289,48 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         }
 
         private boolean holdWait() {
-            heldBytes = budget.tryHoldForLong(reader, WAIT_BYTES) ? WAIT_BYTES : 0;
-            return heldBytes > 0;
+            return budget.tryHoldForLong(reader, WAIT_BYTES);
+        }
+
+        /** A request may wait here after the node that it came in at has given it up. Those about a whole shard are few, and the nodes' own. */
+        boolean holdRequest(int bytes) {
+            return bytes <= ReadRate.SMALL_BYTES || bucket == RequestHandler.NO_BUCKET || hold(bytes);
         }
 
         /** Small replies are bounded by the requests for them, which were charged where they came in. */
-        private boolean holdReply(int bytes) {
+        private boolean holdReply(R reply) {
+            int bytes = owesForReply ? service.sizeOf(reply) : 0;
             if (bytes <= ReadRate.SMALL_BYTES) {
                 return true;
             }
-            if (!rate.charge(reader, bytes) || !budget.tryHold(reader, bytes)) {
-                return false;
-            }
-            heldBytes = bytes;
-            return holding.add(this);
+            // A follow-up does not pay again.
+            owesForReply = false;
+            return rate.charge(holder(), bytes) && hold(bytes);
         }
 
-        boolean isOver() {
-            return heldBytes == 0 || !store.isCurrent();
+        private boolean hold(int bytes) {
+            boolean held = budget.tryHold(holder(), bytes);
+            if (held) {
+                heldBytes += bytes;
+                holding.add(this);
+            }
+            return held;
+        }
+
+        /** Changes have a share apart from reads, so that a shopper who reads too much can't keep an order from being cancelled. */
+        private String holder() {
+            return reader.isEmpty() ? "\0bucket " + bucket : reader;
+        }
+
+        void giveUp(Trouble trouble) {
+            release();
+            requester.trouble(trouble);
         }
 
         void release() {
             if (heldBytes > 0) {
-                budget.release(reader, heldBytes);
+                budget.release(holder(), heldBytes);
+                holding.remove(this);
                 heldBytes = 0;
             }
         }
