@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.JsonBuffer;
@@ -45,7 +46,11 @@ final class Call {
     private StaffTokens.@Nullable Member member;
     private long heldNanos;
     private @Nullable Runnable lastCheck;
-    private Runnable onAnswered = () -> {};
+    private @Nullable String customer;
+    private @Nullable MemoryBudget budget;
+    private int holderHash;
+    private int heldBytes;
+    private boolean answered;
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
         this.exchange = exchange;
@@ -180,7 +185,12 @@ final class Call {
         return span == null ? Traceparent.read(headers()) : span.context();
     }
 
-    private void record(int status) {
+    private void end(int status) {
+        answered = true;
+        if (budget != null) {
+            budget.release(holderHash, heldBytes);
+            budget = null;
+        }
         metrics.record(metricName, status, startNanos);
         if (span != null) {
             span.end(status, status >= 500);
@@ -212,11 +222,13 @@ final class Call {
                 + 3 * (request.path().length() + request.query().length() + request.body().length);
     }
 
-    /** Holds memory for as long as the request is unanswered, or returns false. */
-    boolean tryHold(MemoryBudget budget, String holder, int bytes) {
-        boolean held = budget.tryHold(holder, bytes);
+    /** Holds memory for as long as the request is unanswered, or returns false. Call it once. */
+    boolean tryHold(MemoryBudget from, String holder, int bytes) {
+        boolean held = waits ? from.tryHoldForLong(holder, bytes) : from.tryHold(holder, bytes);
         if (held) {
-            onAnswered = () -> budget.release(holder, bytes);
+            budget = from;
+            holderHash = holder.hashCode();
+            heldBytes = bytes;
         }
         return held;
     }
@@ -226,7 +238,10 @@ final class Call {
     }
 
     String customer() {
-        return Customers.check(path.get(customerIndex));
+        if (customer == null) {
+            customer = Customers.check(path.get(customerIndex));
+        }
+        return customer;
     }
 
     /** The name of a wait, which comes two segments after its order's id. */
@@ -270,7 +285,29 @@ final class Call {
     }
 
     void ok(Consumer<JsonGenerator> fields) {
-        respond(Json.response(200, fields));
+        answerWith(() -> respond(Json.response(200, fields)));
+    }
+
+    /** Runs what writes the answer. That changes no state, so a stored value that it can't write costs only this request. */
+    void answerWith(Runnable writing) {
+        try {
+            writing.run();
+        } catch (RuntimeException bug) {
+            if (answered) {
+                throw bug;
+            }
+            noteFailure(bug);
+            // A 500 promises that nothing has changed.
+            fail(
+                    Set.of("GET", "HEAD").contains(exchange.request().method())
+                            ? new Problem(500, "internal_error", "The node failed to write its answer.")
+                            : Problem.unavailable(
+                                    "The node failed to write its answer, but the request may have taken effect."));
+        }
+    }
+
+    void noteFailure(RuntimeException bug) {
+        metrics.failures.note(metricName, bug);
     }
 
     void fail(Problem problem) {
@@ -296,8 +333,7 @@ final class Call {
         if (failsLastCheck()) {
             return;
         }
-        record(response.status());
-        onAnswered.run();
+        end(response.status());
         exchange.respond(
                 added == null
                         ? response
@@ -308,8 +344,7 @@ final class Call {
         if (failsLastCheck()) {
             return;
         }
-        record(status);
-        onAnswered.run();
+        end(status);
         Headers named = leader == null ? headers : headers.with("larkspur-leader", leader);
         exchange.respond(status, added == null ? named : named.with(added), body.array(), body.size());
     }

@@ -28,8 +28,6 @@ import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's HTTP API: its routes, and the way of a request to one of them. docs/api.md describes it for callers. */
 public final class HttpApi implements HttpHandler {
@@ -38,8 +36,6 @@ public final class HttpApi implements HttpHandler {
 
     /** A balancer or a supervisor would take a node that doesn't answer here for dead. */
     public static final Set<String> MONITORED_PATHS = Set.of("/livez", "/healthz", "/readyz", "/metrics");
-
-    private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
     /** An allowance for a page of a hundred dead letters, jobs or nodes, and the answers from which it is being gathered. */
     private static final int GATHERED_BYTES = 256 << 10;
@@ -85,9 +81,8 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders =
-                new OrderEndpoints(loop, shards, tokens, cluster.budget(), cluster.adapters(), features, random);
-        SearchEndpoints searches = new SearchEndpoints(loop, shards, cluster.budget(), features);
+        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.adapters(), features, random);
+        SearchEndpoints searches = new SearchEndpoints(loop, shards, features);
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ShardEndpoints splits = new ShardEndpoints(cluster);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards, departure);
@@ -221,12 +216,15 @@ public final class HttpApi implements HttpHandler {
                     guard.checkFreshness(call, route);
                 });
             }
+            if (route.access() != Access.ANYONE && !charge(call, route)) {
+                call.shed(Duration.ZERO);
+                return;
+            }
             Runnable endpoint = route.endpoint().prepare(call);
             if (route.access() != Access.ANYONE) {
                 call.refuseUnreadBody();
             }
-            Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
-            work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
+            work = route.method().equals("GET") ? endpoint : () -> lateWrites.run(call, endpoint);
         } catch (Guard.InDoubt doubt) {
             work = () ->
                     keyWait.hold(call, Problem.unavailable(doubt.reason).notExecuted(), () -> handle(exchange, call));
@@ -234,7 +232,7 @@ public final class HttpApi implements HttpHandler {
             work = () -> call.fail(problem);
         } catch (RuntimeException bug) {
             // Only input has been read so far. No state can be half changed, so odd input need not halt the node.
-            LOG.error("Failed to read a request", bug);
+            call.noteFailure(bug);
             work = () -> call.fail(new Problem(500, "internal_error", "The node failed to read the request."));
         }
         work.run();
@@ -248,14 +246,17 @@ public final class HttpApi implements HttpHandler {
                 : Problem.unreadable(status, cause).toResponse(random);
     }
 
-    /** Each route has a share of its own, so that a flood of lists can't keep a job from being stopped. */
-    private void runWithinBudget(Call call, Route route, Runnable work) {
-        int bytes = call.weightBytes() + (route.customerIndex() < 0 ? GATHERED_BYTES : ASKING_BYTES);
-        if (call.tryHold(budget, route.name(), bytes)) {
-            work.run();
-        } else {
-            call.shed(Duration.ZERO);
+    /**
+     * Every request with a key is charged here, before it is parsed or waits anywhere, and until it is answered. Each of an operator's
+     * routes has a share of its own, so that a flood of lists can't keep a job from being stopped.
+     */
+    private boolean charge(Call call, Route route) {
+        boolean namesCustomer = route.customerIndex() >= 0;
+        if (route.access() == OPERATOR) {
+            return call.tryHold(
+                    budget, route.name(), call.weightBytes() + (namesCustomer ? ASKING_BYTES : GATHERED_BYTES));
         }
+        return call.tryHold(budget, namesCustomer ? call.customer() : route.name(), call.weightBytes());
     }
 
     List<Route> routes() {

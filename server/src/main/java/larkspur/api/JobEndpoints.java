@@ -213,8 +213,9 @@ final class JobEndpoints {
         if (found.stream().anyMatch(job -> job.differsFrom(spec))) {
             call.fail(Problem.keyReused("a job"));
         } else if (heard.complete() && !found.isEmpty()) {
-            call.respond(Json.response(202, json -> found.getFirst().write(json, heard))
-                    .with("location", location));
+            call.answerWith(() ->
+                    call.respond(Json.response(202, json -> found.getFirst().write(json, heard))
+                            .with("location", location)));
         } else {
             call.fail(heard.incomplete(
                             "job " + spec.getId() + " may be running on the others only."

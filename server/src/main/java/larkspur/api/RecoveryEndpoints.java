@@ -52,7 +52,7 @@ final class RecoveryEndpoints {
                         reports.put(shard, reply.getRecovery());
                     }
                 },
-                _ -> call.respond(Json.response(status, json -> write(json, reports))));
+                _ -> call.answerWith(() -> call.respond(Json.response(status, json -> write(json, reports)))));
     }
 
     private static String phaseOf(RecoveryReport report) {

@@ -21,6 +21,8 @@ final class RequestMetrics {
     private static final int RECENT_SECONDS = 5;
     private static final Duration LONGEST_SHARING = Duration.ofMillis(250);
 
+    final RequestFailures failures;
+
     private final Loop loop;
     private final PrometheusMeterRegistry registry;
     private final Map<String, RouteTimers> routes = new HashMap<>();
@@ -32,6 +34,7 @@ final class RequestMetrics {
 
     RequestMetrics(Loop loop, PrometheusMeterRegistry registry) {
         this.loop = loop;
+        this.failures = new RequestFailures(loop);
         this.registry = registry;
         registry.getPrometheusRegistry().register((Collector) this::snapshot);
     }
@@ -51,6 +54,7 @@ final class RequestMetrics {
     }
 
     void report(NodeReport.Builder report) {
+        failures.report(report);
         report.setAcceptLatency(accepts.encode(nowNanos()))
                 .setReadLatency(reads.encode(nowNanos()))
                 .setTurnedAwayLatency(turnedAway.encode(nowNanos()));

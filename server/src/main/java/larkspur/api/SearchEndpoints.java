@@ -13,7 +13,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Feature;
 import larkspur.platform.Loop;
-import larkspur.platform.MemoryBudget;
 import larkspur.spi.Bytes;
 
 /** The requests for orders whose customer is not known: one by its id, or all of a span of time. Each takes as many short steps as it needs. */
@@ -28,15 +27,14 @@ final class SearchEndpoints {
 
     private final Loop loop;
     private final Shards shards;
-    private final MemoryBudget budget;
+
     private final Features features;
     private final OrderJson json = new OrderJson();
 
-    SearchEndpoints(Loop loop, Shards shards, MemoryBudget budget, Features features) {
+    SearchEndpoints(Loop loop, Shards shards, Features features) {
         this.features = features;
         this.loop = loop;
         this.shards = shards;
-        this.budget = budget;
     }
 
     Runnable find(Call call) {
@@ -48,13 +46,7 @@ final class SearchEndpoints {
                 .setStamp(OrderRef.stampOf(id))
                 .setEndBucket(bucket + 1)
                 .setLimit(1);
-        return () -> {
-            if (call.tryHold(budget, "\0find", call.weightBytes())) {
-                find(call, search.setFrom(OrderKeys.startOf(bucket)));
-            } else {
-                call.shed(Duration.ZERO);
-            }
-        };
+        return () -> find(call, search.setFrom(OrderKeys.startOf(bucket)));
     }
 
     Runnable export(Call call) {
@@ -83,7 +75,8 @@ final class SearchEndpoints {
     private void find(Call call, OrderSearch.Builder search) {
         ask(search, call::fail, reply -> {
             if (reply.getOrders().getOrdersCount() > 0) {
-                call.respond(OK, Json.HEADERS, json.of(reply.getOrders().getOrders(0)));
+                call.answerWith(() ->
+                        call.respond(OK, Json.HEADERS, json.of(reply.getOrders().getOrders(0))));
             } else if (hasCoveredAll(search, reply)) {
                 call.fail(
                         reply.getMayBeLost()
@@ -152,10 +145,10 @@ final class SearchEndpoints {
                     || bytes >= ENOUGH_BYTES
                     || loop.nanoTime() - beganNanos >= LONG_ENOUGH.toNanos();
             if (enough || cursor.isAtEnd()) {
-                call.respond(
+                call.answerWith(() -> call.respond(
                         OK,
                         Json.HEADERS,
-                        json.of(orders.setNextCursor(cursor.text()).build()));
+                        json.of(orders.setNextCursor(cursor.text()).build())));
             } else {
                 fillFrom(cursor);
             }

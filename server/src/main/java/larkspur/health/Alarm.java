@@ -52,6 +52,7 @@ public enum Alarm {
     NODE_STALLS(WARNING, "runbook.md#node-stalls"),
     SLOW_ACCEPTS(WARNING, "runbook.md#overload"),
     ORDERS_TURNED_AWAY(CRITICAL, "runbook.md#overload"),
+    REQUEST_FAILED(WARNING, "runbook.md#request-failed"),
     MEMORY_FILLING(CRITICAL, "runbook.md#memory-filling"),
     DISK_FILLING(CRITICAL, "runbook.md#disk-filling"),
     STORAGE_FULL(CRITICAL, "runbook.md#disk-filling"),

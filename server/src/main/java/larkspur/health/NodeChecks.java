@@ -23,6 +23,12 @@ public final class NodeChecks {
         }
         report.getGatesList().forEach(gate -> judgeGate(gate, findings));
         judgeBackup(report.getBackup(), findings);
+        if (!report.getRequestFailure().isEmpty()) {
+            findings.raise(
+                            Alarm.REQUEST_FAILED,
+                            "A node has failed to read or answer a request in the last ten minutes.")
+                    .setDetail(report.getRequestFailure());
+        }
         if (!report.getArchiveTrouble().isEmpty()) {
             findings.raise(Alarm.ARCHIVE_FAILING, "The archive has failed in the last minute.")
                     .setDetail(report.getArchiveTrouble());

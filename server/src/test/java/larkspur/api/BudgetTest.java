@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpRequest;
@@ -47,6 +48,22 @@ class BudgetTest {
 
         assertThat(rig.statusesOf(requests)).containsOnly(503);
         assertThat(rig.cluster.asked.size()).isBetween(2000, 2300);
+        assertThat(rig.cluster.budget().heldBytes()).isZero();
+    }
+
+    @Test
+    void writesThatAreHeldBackAfterAPauseAreChargedMeanwhile() {
+        rig.cluster.recentPause = Duration.ofSeconds(1);
+        List<HttpResponse> responses = new ArrayList<>();
+
+        IntStream.range(0, 3000).forEach(i -> rig.api.handle(new RecordedExchange(order("customer-" + i), responses)));
+
+        assertThat(rig.cluster.asked).isEmpty();
+        assertThat(responses)
+                .hasSizeBetween(700, 1000)
+                .allMatch(refusal -> refusal.text().contains("not_executed"));
+        rig.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(responses).hasSize(3000);
         assertThat(rig.cluster.budget().heldBytes()).isZero();
     }
 

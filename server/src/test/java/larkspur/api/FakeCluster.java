@@ -48,6 +48,8 @@ final class FakeCluster implements Cluster {
     /** How long a shard that is up takes to answer. */
     Duration latency = Duration.ZERO;
 
+    Duration recentPause = Duration.ZERO;
+
     /** The most requests that such shards had at one moment. */
     int mostInFlight;
 
@@ -98,7 +100,7 @@ final class FakeCluster implements Cluster {
 
     @Override
     public Duration recentPause() {
-        return Duration.ZERO;
+        return recentPause;
     }
 
     @Override

@@ -25,7 +25,11 @@ final class Body {
         return size;
     }
 
+    /** It gives up its spare room, since it may be kept for as long as the result is. */
     byte[] toBytes() {
-        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+        if (size != bytes.length) {
+            bytes = Arrays.copyOf(bytes, size);
+        }
+        return bytes;
     }
 }
