@@ -247,7 +247,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
             if (dropped && ageNanos < GRACE.toNanos()) {
                 answerAfterAPause();
-            } else if (dropped || !(waitNanos > 0 && !reader.isEmpty() ? holdWait() : holdReply(reply))) {
+            } else if (dropped || !((waitNanos > 0 && !reader.isEmpty()) ? holdWait() : holdReply(reply))) {
                 if (reader.isEmpty()) {
                     tx.drop();
                 }
