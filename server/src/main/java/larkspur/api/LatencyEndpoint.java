@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import larkspur.api.v1.LatencySeries;
 import larkspur.platform.Loop;
 import tools.jackson.core.JsonGenerator;
@@ -18,6 +19,11 @@ public record LatencyEndpoint(Loop loop, Cluster cluster) {
     public static final int STEPS = 120;
 
     private static final int MOST_OF_A_KIND = 24;
+
+    /** Places for the slowest of the last five minutes, which an earlier and worse incident would otherwise hide. */
+    private static final int MOST_OF_LATE = 8;
+
+    private static final int LATE_STEPS = 10;
 
     Runnable read(Call call) {
         return () -> {
@@ -56,15 +62,26 @@ public record LatencyEndpoint(Loop loop, Cluster cluster) {
         Json.objects(json, "kinds", List.copyOf(byKind.entrySet()), (out, kind) -> {
             out.writeStringProperty("kind", kind.getKey())
                     .writeNumberProperty("count", kind.getValue().size());
-            List<Map.Entry<String, long[]>> slowest = kind.getValue().entrySet().stream()
-                    .sorted(Comparator.comparingLong((Map.Entry<String, long[]> each) ->
-                                    -LongStream.of(each.getValue()).max().orElse(0))
-                            .thenComparing(Map.Entry::getKey))
+            List<Map.Entry<String, long[]>> slowest = Stream.concat(
+                            kind.getValue().entrySet().stream()
+                                    .sorted(slowestOfLast(LATE_STEPS))
+                                    .limit(MOST_OF_LATE),
+                            kind.getValue().entrySet().stream().sorted(slowestOfLast(STEPS)))
+                    .distinct()
                     .limit(MOST_OF_A_KIND)
+                    .sorted(slowestOfLast(STEPS))
                     .toList();
             Json.objects(out, "slowest", slowest, LatencyEndpoint::writeSeries);
         });
         Json.numbers(json, "unanswered_nodes", silent.stream().sorted().toList());
+    }
+
+    private static Comparator<Map.Entry<String, long[]>> slowestOfLast(int steps) {
+        return Comparator.comparingLong((Map.Entry<String, long[]> each) -> -LongStream.of(each.getValue())
+                        .skip(STEPS - steps)
+                        .max()
+                        .orElse(0))
+                .thenComparing(Map.Entry::getKey);
     }
 
     private static void writeSeries(JsonGenerator json, Map.Entry<String, long[]> series) {

@@ -22,7 +22,7 @@ public final class RecentLatency {
         seconds = Stream.generate(RecentLatency::empty).limit(windowSeconds).toArray(Histogram[]::new);
     }
 
-    void record(long startNanos, long nowNanos) {
+    public void record(long startNanos, long nowNanos) {
         recordIn(TimeUnit.NANOSECONDS.toSeconds(nowNanos), nowNanos - startNanos);
     }
 

@@ -48,6 +48,7 @@ public final class HealthMonitor {
     private final Placement placement;
     private final ProviderWatch providers;
     private final Supplier<Duration> eraseWithin;
+    private final Supplier<Map<Integer, Duration>> longWaits;
     private final ShardReadings readings;
     private final LatencyHistory history;
     private final List<Check> checks = new ArrayList<>();
@@ -61,13 +62,15 @@ public final class HealthMonitor {
             Saga saga,
             Placement placement,
             ProviderWatch providers,
-            Supplier<Duration> eraseWithin) {
+            Supplier<Duration> eraseWithin,
+            Supplier<Map<Integer, Duration>> longWaits) {
         this.loop = loop;
         this.cluster = cluster;
         this.saga = saga;
         this.placement = placement;
         this.providers = providers;
         this.eraseWithin = eraseWithin;
+        this.longWaits = longWaits;
         this.history = new LatencyHistory(loop);
         this.readings = new ShardReadings(loop, cluster, history);
         add(NodeChecks::judge);
@@ -150,10 +153,12 @@ public final class HealthMonitor {
                 history.note(kind, "node " + cluster.self(), (long) (millis * 1000));
             }
         }
+        // A leader that is frozen or dead makes no test read, so the nodes that wait for it tell.
+        longWaits.get().forEach((shard, wait) -> history.note("shard_answer", "shard " + shard, wait.toNanos() / 1000));
         for (OperationHealth operation : operations) {
-            Histogram answered = RecentLatency.sumOf(Stream.of(operation.getLatency()));
-            if (operation.getNeeded() && answered.getTotalCount() > 0) {
-                history.note("provider_p99", OperationRules.subjectOf(operation), answered.getValueAtPercentile(99));
+            Histogram ended = RecentLatency.sumOf(Stream.of(operation.getLatency(), operation.getFailureLatency()));
+            if (operation.getNeeded() && ended.getTotalCount() > 0) {
+                history.note("provider_p99", OperationRules.subjectOf(operation), ended.getValueAtPercentile(99));
             }
         }
     }

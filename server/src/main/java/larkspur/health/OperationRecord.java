@@ -1,5 +1,6 @@
 package larkspur.health;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import larkspur.api.RecentLatency;
 import larkspur.api.v1.OperationHealth;
@@ -22,6 +23,7 @@ final class OperationRecord {
     private static final int LATENCY_WINDOW_SECONDS = 15;
 
     private final RecentLatency latency = new RecentLatency(LATENCY_WINDOW_SECONDS);
+    private final RecentLatency failureLatency = new RecentLatency(WINDOW_SECONDS);
     private final RecentCount answered = new RecentCount(WINDOW_SECONDS);
     private final RecentCount failed = new RecentCount(WINDOW_SECONDS);
     private final RecentCount throttled = new RecentCount(WINDOW_SECONDS);
@@ -55,7 +57,8 @@ final class OperationRecord {
         probe = probe == Probe.FAILED ? Probe.NONE_LATELY : probe;
     }
 
-    void failed(String cause, long nowNanos) {
+    void failed(String cause, long sentNanos, long nowNanos) {
+        failureLatency.record(sentNanos, nowNanos);
         failed.add(nowNanos);
         error = cause;
     }
@@ -99,6 +102,7 @@ final class OperationRecord {
                 .setHanging(open - openAndYoung.sum(nowNanos))
                 .setThrottled(throttles)
                 .setLatency(latency.encode(nowNanos))
+                .setFailureLatency(failures > 0 ? failureLatency.encode(nowNanos) : ByteString.EMPTY)
                 .setProbe(lately)
                 .setError(failures > 0 || lately == Probe.FAILED ? error : "");
     }

@@ -106,7 +106,8 @@ final class OperationRules {
         String open = hanging == 0
                 ? ""
                 : "Calls that have been open for over %s: %d.".formatted(FindingText.time(VERY_SLOW), hanging);
-        return answered.getTotalCount() == 0
+        // Quick answers from before the calls began to hang say nothing of the trouble.
+        return RecentLatency.countFrom(answered, SLOW) == 0
                 ? open
                 : "Half of the answers took %s or more, and a tenth %s. %s"
                         .formatted(timeAt(answered, 50), timeAt(answered, 90), open)

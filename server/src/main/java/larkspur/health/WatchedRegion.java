@@ -135,7 +135,7 @@ final class WatchedRegion extends ForwardingClient {
         } else if (!REFUSALS_BY_PROTOCOL.contains(status)
                 && (OF_ORDERS.contains(path) || !NOT_OFFERED.contains(status))
                 && !isOwnFault(result, sentNanos)) {
-            record.failed(causeOf(result), now);
+            record.failed(causeOf(result), sentNanos, now);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Admission admission;
     private final LoadMonitor load;
     private final Map<Integer, Route> routes = new HashMap<>();
+    private final Map<Integer, Duration> longWaits = new HashMap<>();
     /** Differs for each process of the node. Request ids count on from it, so a reply to an earlier process matches nothing. */
     private final long life;
 
@@ -152,6 +154,13 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** See {@link LoadMonitor#recentPause}. */
     public Duration recentPause() {
         return load.recentPause();
+    }
+
+    /** By shard, the longest that it has kept a request waiting since the last call. It leaves out waits that are ordinary. */
+    public Map<Integer, Duration> takeLongWaits() {
+        Map<Integer, Duration> taken = Map.copyOf(longWaits);
+        longWaits.clear();
+        return taken;
     }
 
     public MemoryBudget budget() {
@@ -293,6 +302,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         long lostWithLeader;
         boolean inUse;
 
+        long oldestId;
+        Duration oldestWait = Duration.ZERO;
+
         Route(int shard) {
             store = new StoreId(service.name(), shard);
             leader = router.leadership(store);
@@ -329,6 +341,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             inTouchNanos += Math.min(stalledNanos, loop.nanoTime() - inTouchNanos);
             leaderInTouchNanos += Math.min(stalledNanos, loop.nanoTime() - leaderInTouchNanos);
+            noteWait();
             for (Pending oldest = hurried.first(); oldest != null && oldest.isOverdue(); oldest = hurried.first()) {
                 oldest.fail(Failure.UNAVAILABLE);
             }
@@ -357,6 +370,17 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             again.forEach(Pending::sendAgain);
             resendWaitsAfterALoss();
             inUse = !hurried.isEmpty() || !waiting.isEmpty();
+        }
+
+        /** It counts sweeps, so that a stall of this node is not held against the shard. */
+        private void noteWait() {
+            Pending oldest = hurried.first();
+            long id = oldest == null ? 0 : oldest.id;
+            oldestWait = id != 0 && id == oldestId ? oldestWait.plus(SWEEP_PERIOD) : Duration.ZERO;
+            oldestId = id;
+            if (oldestWait.compareTo(SUSPICIOUS_SILENCE) >= 0) {
+                longWaits.merge(store.shard(), oldestWait, BinaryOperator.maxBy(Duration::compareTo));
+            }
         }
 
         private void resendWaitsAfterALoss() {
