@@ -612,3 +612,78 @@ for (const late of ["cluster", "health"]) {
     assert.deepEqual([await showing(page, "Nothing needs attention."), await showing(page, /^Live/)], [0, 0]);
   });
 }
+
+// biome-ignore lint/suspicious/noThenProperty: the API names this field
+const waitNamed = (name) => ({ waits: [{ name, before: "shipping", timeout: "1h", then: "cancel" }] });
+
+test("an order that was paid with a second card says so", async () => {
+  const payment = { interactive: true, tries: 3 };
+  const order = await cluster.place("second-card", { payment_token: "tok_decline_insufficient_funds", payment });
+  const page = await visit(order);
+  await sees(page, "Waits for another card");
+  await cluster.change(order, "waits/payment/pass", { payment_token: "tok_2" });
+  await sees(page, "You were charged");
+
+  assert.match(await page.locator("main").innerText(), /Waited for another card until.*insufficient_funds.*left: 2/s);
+});
+
+test("a second reviewer hears that the wait had been passed, and a long name fits a phone", async () => {
+  const name = "x".repeat(32);
+  const order = await cluster.place("c".repeat(64), { sku: "S".repeat(64), ...waitNamed(name) });
+  const page = await openConsole(browser, cluster, 0, PHONE);
+  await page.goto(`${cluster.url(0)}/console#/orders/${order.customer}/${order.id}`);
+  await sees(page, "Open. It cancels");
+  await inspect(page, "console-long-names");
+  await button(page, `Pass ${name}…`).click();
+  await page.getByLabel("A note").fill("second");
+  await cluster.change(order, `waits/${name}/pass`, { note: "first" });
+  await button(page, "Pass wait").click();
+
+  await sees(page, "Your note was not kept.");
+});
+
+test("an id that is pasted beside the last customer finds another customer's order", async () => {
+  const [first, second] = await Promise.all([cluster.place("earlier"), cluster.place("pasted")]);
+  const page = await visit(first);
+  await sees(page, "Timeline");
+  await page.getByRole("textbox", { name: "Order" }).fill(second.id);
+  await page.keyboard.press("Enter");
+
+  await sees(page, /^pasted$|no such order/);
+  assert.equal(await showing(page, "no such order"), 0);
+});
+
+test("an open preview grows with its cause", async () => {
+  await park(3);
+  const page = await openLetters();
+  await button(page.getByRole("row", { name: /Payment unavailable/ }), "Preview").click();
+  await sees(page, "3 shown");
+  await cluster.place("parked-later");
+
+  await sees(page, "4 shown");
+  const tops = await page.locator("nav a").evaluateAll((links) => links.map((each) => each.offsetTop));
+  assert.equal(new Set(tops).size, 1);
+});
+
+test("a console whose key is no longer taken says so", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.route("**/v1/cluster", (route) => route.fulfill({ status: 401, json: {} }), { times: 1 });
+  await sees(page, "Sign in to the console");
+
+  assert.equal(await showing(page, "Your token has expired"), 1);
+});
+
+// It comes last, since it leaves the warehouse down.
+test("a pass in an outage reads as recorded, and is not offered again", async () => {
+  const page = await visit(await cluster.place("passed-in-an-outage", waitNamed("fraud")));
+  await sees(page, "Open. It cancels");
+  await Promise.all(["payment", "warehouse"].map((each) => cluster.setFaults(each, [{ fault: "refuse" }])));
+  await button(page, "Pass fraud…").click();
+  await button(page, "Pass wait").click();
+  await sees(page, "It may have started.");
+  assert.equal(await showing(page, "It is recorded, and takes effect when its provider is back."), 1);
+  await button(page, "Go back").click();
+
+  await sees(page, "Its pass is recorded");
+  assert.equal(await button(page, "Pass fraud…").count(), 0);
+});

@@ -135,3 +135,10 @@ test("a waiting order doesn't claim that its step is under way, or tell the wait
   const rejected = { status: "rejected", reason: "payment_declined" };
   assert.match(headline(rejected, { state: "closed", needs: "action", by: "timeout" }), /not confirmed in time/);
 });
+
+test("a wait whose time is long past names no deadline that is still to come", () => {
+  // biome-ignore lint/suspicious/noThenProperty: the API names this field
+  const waits = [{ name: "grace", state: "open", then: "pass", until: new Date(60_000).toISOString() }];
+  assert.match(outlook({ ...ORDER, waits }, 0), /It goes on by/);
+  assert.match(outlook({ ...ORDER, waits }, 100_000), /holding it up/);
+});

@@ -14,6 +14,17 @@ final class Calls {
 
     private final Trust trust;
 
+    static final class Refused extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final int status;
+
+        Refused(URI url, int status) {
+            super(url + " answered " + status + ".");
+            this.status = status;
+        }
+    }
+
     Calls(Trust trust) {
         this.trust = trust;
     }
@@ -41,7 +52,7 @@ final class Calls {
             throw new IOException("The process at " + request.uri().getAuthority() + " does not answer.", e);
         }
         if (response.statusCode() != 200) {
-            throw new IOException(request.uri() + " answered " + response.statusCode() + ".");
+            throw new Refused(request.uri(), response.statusCode());
         }
         return Json.MAPPER.readTree(response.body());
     }

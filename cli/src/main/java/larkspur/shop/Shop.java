@@ -34,6 +34,7 @@ final class Shop {
                         "bank.js",
                         "checkout.js",
                         "order-frame.js",
+                        "wishes.js",
                         "shop.css",
                         "goods.svg");
         this.till = till;

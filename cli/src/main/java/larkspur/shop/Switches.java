@@ -41,8 +41,19 @@ record Switches(Calls calls, URI payment, URI warehouse) {
         }
     }
 
-    void answerChallenge(String paymentReference, boolean passed) throws IOException, InterruptedException {
-        calls.post(payment.resolve("/sim/challenges"), Map.of("payment_reference", paymentReference, "passed", passed));
+    /** False if the challenge has had an answer already. */
+    boolean answerChallenge(String paymentReference, boolean passed) throws IOException, InterruptedException {
+        try {
+            calls.post(
+                    payment.resolve("/sim/challenges"),
+                    Map.of("payment_reference", paymentReference, "passed", passed));
+            return true;
+        } catch (Calls.Refused refusal) {
+            if (refusal.status != 404) {
+                throw refusal;
+            }
+            return false;
+        }
     }
 
     private String fault(URI simulator) throws IOException, InterruptedException {

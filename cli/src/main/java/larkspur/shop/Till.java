@@ -52,7 +52,7 @@ record Till(OrderClient orders, Switches simulators) {
                 "USD",
                 tokenOf(basket.card()),
                 Address.of(
-                        basket.name(),
+                        basket.name().replace('\t', ' '),
                         "1 High Street",
                         "Springfield",
                         basket.undeliverable() ? "00000" : "12345",
@@ -145,8 +145,12 @@ record Till(OrderClient orders, Switches simulators) {
                 if (reference == null) {
                     yield Json.problem(409, tooLate);
                 }
-                simulators.answerChallenge(reference, payment.answer().equals("approve"));
-                yield answer(orders.wakePayment(customer, payment.order()), tooLate);
+                boolean first =
+                        simulators.answerChallenge(reference, payment.answer().equals("approve"));
+                HttpResponse woken = answer(orders.wakePayment(customer, payment.order()), tooLate);
+                yield first || woken.status() != 202
+                        ? woken
+                        : Json.problem(409, "Your bank already has an answer, and that first one stands.");
             }
             default -> throw new IllegalArgumentException("There is no such answer.");
         };

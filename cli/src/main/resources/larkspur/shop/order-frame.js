@@ -1,9 +1,7 @@
 // The shopper's page, in a frame, from whichever node answers.
-import { askShopper } from "./bank.js";
-import { newKey, request } from "./http.js";
+import { Wishes } from "./wishes.js";
 
 const RENEW_MS = 60_000;
-const PATHS = { cancel: "/api/cancellations", refund: "/api/refunds", accept: "/api/acceptances" };
 
 export class OrderFrame {
   element = Object.assign(document.createElement("iframe"), { title: "Your orders" });
@@ -16,8 +14,14 @@ export class OrderFrame {
   #guest = null;
   /** How many orders the page lists. One from another node starts with as many. */
   #listed = 0;
+  /** Whether the page has heard of the wishes since it was loaded. */
+  #told = false;
 
   constructor(onChange) {
+    this.wishes = new Wishes((wish) => {
+      this.#tell(wish);
+      onChange();
+    });
     this.element.addEventListener("load", () => {
       this.#loading = false;
     });
@@ -27,23 +31,21 @@ export class OrderFrame {
         this.#listed = data.listed ?? this.#listed;
         onChange();
         if (data.ask) {
-          this.#passOn(data, origin);
+          this.wishes.add(data);
+        } else if (data.listed === null) {
+          this.#told = false;
+        } else if (!this.#told) {
+          this.#told = true;
+          this.wishes.all.forEach(this.#tell, this);
         }
       }
     });
   }
 
-  /** Takes a shopper's wish to cancel, to pay, to take what is in stock or to be refunded to the shop's server, and tells the page if it was not granted. */
-  async #passOn({ ask, order }, origin) {
-    const body = ask in PATHS ? { order } : { order, key: newKey(), answer: await askShopper(ask) };
-    if (body.answer === "") {
-      return;
+  #tell({ asked, trouble }) {
+    if (this.showing) {
+      this.element.contentWindow.postMessage({ ...asked, trouble, underWay: !trouble }, new URL(this.node).origin);
     }
-    const trouble = await request(PATHS[ask] ?? "/api/payments", { method: "POST", body }).then(
-      () => null,
-      (failure) => failure.message,
-    );
-    this.element.contentWindow.postMessage({ order, trouble }, origin);
   }
 
   /** A new fragment hands the page its token without a reload, and makes it look for new orders. The frame must be drawn. */

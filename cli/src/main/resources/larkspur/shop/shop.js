@@ -32,6 +32,8 @@ const RECEIPTS = {
   placed: { tone: "good", text: "Order placed." },
 };
 
+const WISHES = { cancel: "cancellation", refund: "request for a refund", payment_token: "new card" };
+
 let products = [];
 let checkout = null;
 const frame = new OrderFrame(draw);
@@ -220,6 +222,15 @@ function control({ name, title, positions }) {
   </div>`;
 }
 
+/** It is the shop's own, since the frame shows no order while its node can't answer. It lies over the page, so that no button moves. */
+function lateWishes() {
+  const names = new Set(frame.wishes.late.map(({ asked }) => WISHES[asked.ask] ?? "answer"));
+  return html`<div class="late" role="status">${[...names].map(
+    (name) => html`<p class="notice warn"><strong>Your ${name} has not gone through yet.</strong>
+      We keep trying for as long as this page is open.</p>`,
+  )}</div>`;
+}
+
 function draw() {
   render(
     html`<header class="bar row spread">
@@ -243,6 +254,7 @@ function draw() {
           ${frame.showing ? "" : html`<p class="empty" role="status">${reachable ? "Looking for your orders…" : "We can't reach your orders just now. They will appear here as soon as we can."}</p>`}
           ${frame.element}
         </section>
+        ${lateWishes()}
       </main>`,
     document.body,
   );

@@ -11,7 +11,16 @@ import { overview } from "./console/overview.js";
 import { author, badge, notice } from "./console/parts.js";
 import { pollIntervalMs, Readings } from "./console/readings.js";
 import { refunds } from "./console/refunds.js";
-import { api, identify, isBehindProxy, isSignedIn, signedInAs, signIn, signOut } from "./console/session.js";
+import {
+  api,
+  identify,
+  isBehindProxy,
+  isSignedIn,
+  signedInAs,
+  signIn,
+  signOut,
+  whySignedOut,
+} from "./console/session.js";
 import { moment, short } from "./format.js";
 import { pause, url } from "./http.js";
 import { html, render } from "./lit-html.js";
@@ -43,7 +52,7 @@ const state = {
   late: false,
   silence: "",
   viewTrouble: "",
-  signInTrouble: "",
+  signInTrouble: whySignedOut(),
 };
 
 function place() {
@@ -219,7 +228,7 @@ function consolePage() {
       <div class="row">
         ${contact()}
         ${signedInAs()?.startsWith("staff:") ? html`<span class="quiet small wide-only">${author(signedInAs())}</span>` : ""}
-        ${isBehindProxy() ? "" : html`<button class="subtle" @click=${signOut}>Sign out</button>`}
+        ${isBehindProxy() ? "" : html`<button class="subtle" @click=${() => signOut()}>Sign out</button>`}
       </div>
     </header>
     <main class="console stack">

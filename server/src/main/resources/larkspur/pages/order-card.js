@@ -86,6 +86,14 @@ function refunded(order, line) {
   return units > 0 ? html` <span class="badge plain">${units} refunded</span>` : "";
 }
 
+function amendment({ original_total, total, currency }) {
+  const words = () =>
+    original_total === total
+      ? "It was amended, at the same total"
+      : `It was placed for ${money(original_total, currency)}`;
+  return original_total === undefined ? "" : html`<dt>Changed</dt><dd>${words()}</dd>`;
+}
+
 export function receipt(order) {
   const { name, line1, line2, city, region, postal_code, country, phone, email } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country, phone, email].filter(Boolean);
@@ -103,7 +111,7 @@ export function receipt(order) {
   return html`<dl class="facts">
     <dt>Items</dt>
     <dd>${lines.length ? lines : "No longer on record"}${adjustments}${row("Total", order.total)}</dd>
-    ${"original_total" in order ? html`<dt>Changed</dt><dd>It was placed for ${money(order.original_total, order.currency)}</dd>` : ""}
+    ${amendment(order)}
     ${refunds(order)}
     <dt>Ship to</dt>
     <dd>${order.ship_to ? address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`) : "No longer on record"}</dd>

@@ -5,7 +5,18 @@ import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 import { message, receipt, steps, timeline } from "./order-card.js";
-import { awaits, isFinal, isShortage, mayChange, openWait, priceOfRest, standing } from "./wording.js";
+import {
+  awaits,
+  isFinal,
+  isPassing,
+  isShortage,
+  mayChange,
+  openWait,
+  priceOfRest,
+  stageOf,
+  standing,
+  stillMatters,
+} from "./wording.js";
 
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
@@ -44,6 +55,15 @@ const OFFERS = {
   },
 };
 
+const UNDER_WAY = {
+  accept: "We have your answer, and are passing it on.",
+  action: "We have your answer, and are checking with your bank.",
+  cancel: "We're passing your cancellation on. Your order is not cancelled yet.",
+  payment_token: "We have your new card, and are trying it.",
+  refund: "We're passing your request for a refund on.",
+};
+const TOO_LATE = { trouble: "It is too late to cancel: the order was confirmed meanwhile." };
+
 const token = tabSecret("larkspur.token");
 /** All that is known of one customer. Another customer's token replaces it, so a late answer can't land on the wrong list. */
 let account = null;
@@ -77,7 +97,8 @@ function takeToken() {
       older: null,
       wanted: Number(fragment.get("orders")),
       offered: fragment.get("offer")?.split(",") ?? [],
-      shopSaid: new Map(),
+      lastAsked: new Map(),
+      wishes: new Map(),
       asking: null,
     };
   }
@@ -94,29 +115,40 @@ function tellShop() {
   parent.postMessage({ listed: account?.loaded ? account.orders.size : null }, "*");
 }
 
-/** A customer's token only reads, so a cancellation or a refund is asked of the shop that frames this page, if it offers that. */
+/** A customer's token only reads, so a change is asked of the shop that frames this page, if it offers that. */
 function askingShop(order) {
-  const offers = (ask) => account.offered.includes(ask);
-  const cancellable = offers("cancel") && !isFinal(order) && !awaits(order, "cancellation");
-  const refundable = offers("refund") && order.charge === "charged" && order.refunds.length === 0;
-  const acceptable = offers("accept") && isShortage(openWait(order)) && priceOfRest(order) !== null;
-  // Once the order shows the change, the shop's doubt about it is out of date.
-  const shown = order.status === "cancelled" || awaits(order, "cancellation") || order.refunds.length > 0;
-  const tooLate = order.status === "confirmed" && account.asking?.ask === "cancel" && account.asking.id === order.id;
-  const said =
-    !shown &&
-    (tooLate ? "It is too late to cancel: the order was confirmed meanwhile." : account.shopSaid.get(order.id));
-  return html`${offers("pay") && !shown ? paying(order) : ""}${acceptable && !shown ? offer("accept", order) : ""}${cancellable ? offer("cancel", order) : ""}
-    ${refundable ? offer("refund", order) : ""}${said ? html`<p class="notice warn" role="alert">${said}</p>` : ""}`;
+  const wishes = [...account.wishes.values()].filter((wish) => wish.order === order.id && stillMatters(wish, order));
+  const wait = openWait(order);
+  const isUnderWay = (ask) => wishes.some((wish) => wish.ask === ask && wish.underWay);
+  const ending = awaits(order, "cancellation") || (isUnderWay("cancel") && !isFinal(order));
+  const offers = (name, ask = name) => account.offered.includes(name) && !ending && !isUnderWay(ask);
+  const questioned = account.asking?.ask === "cancel" && account.asking.id === order.id;
+  const tooLate = order.status === "confirmed" && (questioned || wishes.some((wish) => wish.ask === "cancel"));
+  const told =
+    tooLate && order.refunds.length === 0 ? [TOO_LATE, ...wishes.filter((wish) => wish.ask !== "cancel")] : wishes;
+  return html`${wait?.needs && offers("pay", wait.needs) ? paying(order, wait.needs) : ""}
+    ${isShortage(wait) && offers("accept") && !isPassing(order) && priceOfRest(order) !== null ? offer("accept", order) : ""}
+    ${!isFinal(order) && offers("cancel") ? offer("cancel", order) : ""}
+    ${order.charge === "charged" && order.refunds.length === 0 && offers("refund") ? offer("refund", order) : ""}
+    ${told.map(aboutWish)}`;
+}
+
+function aboutWish({ ask, trouble, underWay }) {
+  if (trouble) {
+    return html`<p class="notice warn" role="alert">${trouble}</p>`;
+  }
+  return underWay ? html`<p class="notice busy" role="status">${UNDER_WAY[ask]}</p>` : "";
 }
 
 /** The shop shows its provider's challenge or card form. */
-function paying(order) {
-  const needs = openWait(order)?.needs;
+function paying(order, needs) {
   const words = needs === "action" ? "Confirm payment" : "Use another card";
-  return needs
-    ? html`<div><button class="filled busy" @click=${() => askShop(needs, order)}>${words}</button></div>`
-    : "";
+  const pay = (event) => {
+    // The button goes once the shopper has answered, and would take the focus with it.
+    event.target.closest("article").focus();
+    askShop(needs, order);
+  };
+  return html`<div><button class="filled busy" @click=${pay}>${words}</button></div>`;
 }
 
 /** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */
@@ -125,6 +157,7 @@ function offer(ask, order) {
   const show = (id) => {
     account.asking = { ask, id };
     draw();
+    document.querySelector(".answers")?.scrollIntoView({ block: "nearest" });
   };
   const answer = (event, yes) => {
     event.target.closest("article").focus();
@@ -134,7 +167,7 @@ function offer(ask, order) {
     }
   };
   const question = html`<p>${OFFERS[ask].question(order)} This can't be undone.</p>
-    <div class="row">
+    <div class="row answers">
       <button @click=${(event) => answer(event, false)}>No, go back</button>
       <button class="filled ${OFFERS[ask].tone}" @click=${(event) => answer(event, true)}>${OFFERS[ask].yes}</button>
     </div>`;
@@ -143,14 +176,21 @@ function offer(ask, order) {
 }
 
 function askShop(ask, order) {
-  parent.postMessage({ ask, order: order.id }, "*");
+  const asked = { ask, order: order.id, stage: stageOf(order) };
+  account.asking = null;
+  account.lastAsked.set(order.id, asked);
+  parent.postMessage(asked, "*");
 }
 
+/** A shop that does not repeat the page's message answers the last one about that order. */
 function hearShop({ source, data }) {
-  if (source === parent && account?.offered.length && account.orders.has(data?.order)) {
-    account.shopSaid.set(data.order, data.trouble);
-    list(account);
-    reread(account, data.order);
+  if (source === parent && account?.offered.length && data?.order) {
+    const wish = { ...account.lastAsked.get(data.order), ...data };
+    account.wishes.set(`${wish.order} ${wish.ask}`, wish);
+    draw();
+    if (account.orders.has(data.order)) {
+      reread(account, data.order);
+    }
   }
 }
 

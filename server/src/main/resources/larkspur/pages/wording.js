@@ -3,6 +3,9 @@ import { label, moment, money } from "./format.js";
 
 export const STEPS = ["payment", "stock", "shipping", "done"];
 
+/** A wait ends within moments of its time, unless a provider is down. */
+const OVERDUE_AFTER_MS = 5000;
+
 const WORKING = {
   payment: "We're checking your card.",
   stock: "We're setting your items aside.",
@@ -26,6 +29,7 @@ const REASONS = {
 // Any other code stays unexplained, since some tell of suspected fraud.
 const DECLINES = new Map([
   ["authentication_required", "Your bank wants you to confirm this payment. Please order again."],
+  ["authentication_failed", "Your payment was not confirmed with your bank."],
   ["insufficient_funds", "Your card was declined for lack of funds."],
   ["expired_card", "Your card was declined because it has expired."],
 ]);
@@ -99,7 +103,26 @@ export function openWait({ status, waits = [] }) {
   return open.find(isShortage) ?? open[0];
 }
 
-function standingIn({ needs, decline_code }) {
+/** Whether the wait has been passed, and that takes effect once a provider has a note of it. */
+export function isPassing(order, wait = openWait(order)) {
+  return (order.pending_changes ?? []).some((change) => change.kind === "pass" && change.wait === wait?.name);
+}
+
+/** Changes whenever the order has something else to ask of its shopper. */
+export function stageOf(order) {
+  const { name, needs, tries_left } = openWait(order) ?? {};
+  return [name, needs, tries_left].join();
+}
+
+/** What the shop has said of a shopper's wish is out of date once the order shows the outcome. A cancellation can come too late. */
+export function stillMatters({ ask, stage }, order) {
+  if (order.refunds.length > 0 || ["cancelled", "rejected"].includes(order.status) || awaits(order, "cancellation")) {
+    return false;
+  }
+  return ask === "cancel" || ask === "refund" || (stage === stageOf(order) && !isPassing(order));
+}
+
+function standingIn({ needs, decline_code, tries_left }) {
   switch (needs) {
     case "action":
       return {
@@ -112,7 +135,7 @@ function standingIn({ needs, decline_code }) {
       return {
         tone: "warn",
         badge: "Needs a card",
-        headline: `${cause ?? REASONS.payment_declined} You can try another.`,
+        headline: `${cause ?? REASONS.payment_declined} You can try ${tries_left === 1 ? "only one more" : "another"}.`,
       };
     }
     default:
@@ -140,6 +163,9 @@ function reasonOf(order) {
 export function standing(order) {
   if (awaits(order, "cancellation")) {
     return { tone: "plain", badge: "Being cancelled", headline: "We're cancelling your order." };
+  }
+  if (isPassing(order)) {
+    return { tone: "busy", badge: "Being updated", headline: "We're updating your order." };
   }
   const wait = openWait(order);
   if (isShortage(wait)) {
@@ -171,7 +197,7 @@ export function standing(order) {
 
 /** What happens next; empty if the headline says it all. */
 export function outlook(order, nowMs) {
-  if (awaits(order, "cancellation")) {
+  if (awaits(order, "cancellation") || isPassing(order)) {
     return "";
   }
   if (order.status === "stuck") {
@@ -182,6 +208,11 @@ export function outlook(order, nowMs) {
   }
   const wait = openWait(order);
   if (wait) {
+    if (Date.parse(wait.until) < nowMs) {
+      return nowMs - Date.parse(wait.until) > OVERDUE_AFTER_MS
+        ? `Its time was up at ${moment(wait.until)}, but one of our providers is holding it up.`
+        : "";
+    }
     if (wait.needs || isShortage(wait)) {
       return `We'll wait until ${moment(wait.until)}.`;
     }

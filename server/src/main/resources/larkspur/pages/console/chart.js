@@ -28,7 +28,7 @@ export class Chart {
         height: HEIGHT,
         padding: [8, 8, 0, 0],
         cursor: { y: false, drag: { x: false } },
-        legend: { markers: { width: 0, fill: (_, index) => `var(--${lines[index - 1].colour})` } },
+        legend: { markers: { width: 0, fill: (_, index) => `var(--${lines[index - 1]?.colour})` } },
         scales: {
           // It starts a minute wide, so that a console that was just opened has more than a speck to show.
           x: { range: (_, first, last) => [Math.min(Math.max(first, last - spanS), last - 60), last] },
@@ -44,7 +44,11 @@ export class Chart {
           },
         ],
         series: [
-          {},
+          {
+            label: "Time",
+            value: (_, seconds, __, hovered) =>
+              clock((hovered == null ? this.#points?.at(-1)?.seconds : seconds) ?? Date.now() / 1000),
+          },
           ...lines.map(({ name, label, colour, dash }) => ({
             label,
             dash,

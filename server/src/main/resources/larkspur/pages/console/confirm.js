@@ -81,6 +81,9 @@ export async function confirm(verb, title, prepare) {
     try {
       trouble = (await work()) ?? "";
     } catch (failure) {
+      if (failure.message.startsWith("No provider has taken a note")) {
+        failure.message = "It is recorded, and takes effect when its provider is back.";
+      }
       trouble =
         isAction && isInDoubt(failure)
           ? notice(

@@ -133,13 +133,13 @@ function preview({ filter, letters, cursor }) {
   return html`<div id="preview" tabindex="-1">${section(describeFilter(filter), content, `${number(letters.length)} shown`)}</div>`;
 }
 
-/** The letters that are listed stay as they are while somebody reads them, unless one may have gone. */
+/** The letters that are listed stay as they are while somebody reads them, unless one may have gone or the list would seem complete. */
 async function relist() {
   const before = listed;
   const count = causes.causes.find((cause) => describeFilter(cause) === describeFilter(before.filter))?.count;
   if (count === undefined) {
     listed = null;
-  } else if (count < before.count || before.visit !== visit) {
+  } else if (count < before.count || (count > before.count && !before.cursor) || before.visit !== visit) {
     const page = await lettersOf(before.filter, Math.min(Math.max(before.letters.length, PAGE), LARGEST_PAGE));
     listed =
       listed === before ? { ...before, letters: page.dead_letters, cursor: page.next_cursor, count, visit } : listed;

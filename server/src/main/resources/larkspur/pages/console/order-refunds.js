@@ -89,9 +89,6 @@ export function proposeRefund(order, failed = null) {
     };
     const accepted = await api(`${pathOf(order)}/refunds`, { method: "POST", key, body, onRepeat }).catch((failure) => {
       mayBeOwn ||= isInDoubt(failure);
-      if (failure.message.startsWith("No provider has taken a note")) {
-        failure.message = "The refund is recorded, and will be paid when the payment provider is back.";
-      }
       throw failure.code === "key_reused"
         ? new Failure(
             422,

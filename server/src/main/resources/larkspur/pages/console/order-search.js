@@ -27,8 +27,11 @@ function pathOf([customer, id, cursor = ""]) {
 
 function search(event) {
   event.preventDefault();
-  const [customer, id] = ["customer", "order"].map((name) => event.target.elements[name].value.trim());
-  location.hash = url`#/orders/${customer}/${id}`;
+  const { customer: customerField, order: orderField } = event.target.elements;
+  const [customer, id] = [customerField.value.trim(), orderField.value.trim()];
+  // The last customer stays in the form, and need not be that of an id which is pasted beside it.
+  const isLeftOver = id && id !== orderField.defaultValue && customer === customerField.defaultValue;
+  location.hash = url`#/orders/${isLeftOver ? "" : customer}/${id}`;
   acted();
 }
 

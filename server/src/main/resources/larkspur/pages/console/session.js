@@ -2,6 +2,7 @@
 import { request, tabSecret } from "../http.js";
 
 const key = tabSecret("larkspur.operator");
+const refusal = tabSecret("larkspur.refusal");
 
 /** @type {?{by: string, scopes: string[]}} */
 let caller = null;
@@ -42,9 +43,15 @@ export async function signIn(typed) {
 }
 
 /** Reloading also forgets all that was read with the key. */
-export function signOut() {
+export function signOut(why = "") {
   key.set("");
+  refusal.set(why);
   location.reload();
+}
+
+/** Empty unless the nodes ended the last session. */
+export function whySignedOut() {
+  return refusal.get();
 }
 
 export async function api(path, options) {
@@ -52,7 +59,7 @@ export async function api(path, options) {
     return await request(path, { ...options, bearer: key.get() });
   } catch (failure) {
     if (failure.status === 401) {
-      signOut();
+      signOut("Your token has expired, or your key was replaced. Please sign in again.");
     }
     // The console sends its own keys, so that advice is for other callers.
     failure.message = failure.message.replace(/\s*[^.]*Idempotency-Key[^.]*\./g, "");

@@ -3,22 +3,28 @@ import { label, moment } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
 import { receipt } from "../order-card.js";
-import { awaits } from "../wording.js";
+import { awaits, isPassing } from "../wording.js";
 import { proposeAmendment } from "./amend.js";
 import { confirm } from "./confirm.js";
-import { author, section, table } from "./parts.js";
+import { author, notice, section, table } from "./parts.js";
 import { api, may } from "./session.js";
 
 /** Only the shopper or the bank can end the wait that payment opens. */
-function standingOfPayment({ state, needs, until, by }) {
+function standingOfPayment({ state, needs, until, by, ended_at, decline_code, tries_left }) {
   const need = needs === "action" ? "the shopper or the bank to confirm the payment" : "another card";
-  if (state === "open") {
-    return `Waits for ${need} until ${moment(until)}`;
-  }
-  return by === "timeout" ? `Ran out of time while it waited for ${need}` : label(state);
+  const ending = by === "timeout" ? "Ran out of time while it waited for" : "Waited for";
+  const words =
+    state === "open"
+      ? `Waits for ${need} until ${moment(until)}`
+      : `${ending} ${need}${ended_at ? ` until ${moment(ended_at)}` : ""}`;
+  return html`${words}<div class="quiet small">
+    ${decline_code ? html`A card was declined with <code>${decline_code}</code>. ` : ""}Tries left: ${tries_left}</div>`;
 }
 
-function standing(wait) {
+function standing(order, wait) {
+  if (isPassing(order, wait)) {
+    return "Its pass is recorded, and takes effect once a provider has a note of it";
+  }
   if (wait.needs) {
     return standingOfPayment(wait);
   }
@@ -51,7 +57,11 @@ function proposePass(order, { name }) {
     button: "Pass wait",
     subject: order.id,
     act: async () => {
-      await api(pathOf(order, name), { method: "POST", body: note ? { note } : {} });
+      const after = await api(pathOf(order, name), { method: "POST", body: note ? { note } : {} });
+      const kept = after.waits.find((wait) => wait.name === name).note;
+      return note && kept !== note
+        ? notice("warn", "The wait had already been passed.", "Your note was not kept.")
+        : undefined;
     },
   }));
 }
@@ -63,6 +73,7 @@ export function waits(order) {
   const mayPass = (wait) =>
     ["ahead", "open"].includes(wait.state) &&
     !wait.needs &&
+    !isPassing(order, wait) &&
     (wait.name !== "shortage" || wait.state === "open") &&
     !awaits(order, "cancellation") &&
     may(`pass:${wait.name}`);
@@ -73,7 +84,7 @@ export function waits(order) {
   const rows = table(order.waits, (wait) => wait.name, {
     Wait: (wait) => html`${wait.name} <span class="quiet small">before ${wait.before}</span>`,
     State: (wait) =>
-      html`${standing(wait)}${wait.note ? html`<div class="quiet small"><bdi>${wait.note}</bdi></div>` : ""}
+      html`${standing(order, wait)}${wait.note ? html`<div class="quiet small"><bdi>${wait.note}</bdi></div>` : ""}
       ${mayPass(wait) ? buttons(wait) : ""}`,
   });
   return section("Waits", rows);
