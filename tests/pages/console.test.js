@@ -624,7 +624,10 @@ test("an order that was paid with a second card says so", async () => {
   await cluster.change(order, "waits/payment/pass", { payment_token: "tok_2" });
   await sees(page, "You were charged");
 
-  assert.match(await page.locator("main").innerText(), /Waited for another card until.*insufficient_funds.*left: 2/s);
+  assert.match(
+    await page.locator("main").innerText(),
+    /Passed. It waited for another card until.*insufficient_funds.*left: 2/s,
+  );
 });
 
 test("a second reviewer hears that the wait had been passed, and a long name fits a phone", async () => {

@@ -12,7 +12,7 @@ import { api, may } from "./session.js";
 /** Only the shopper or the bank can end the wait that payment opens. */
 function standingOfPayment({ state, needs, until, by, ended_at, decline_code, tries_left }) {
   const need = needs === "action" ? "the shopper or the bank to confirm the payment" : "another card";
-  const ending = by === "timeout" ? "Ran out of time while it waited for" : "Waited for";
+  const ending = by === "timeout" ? "Ran out of time while it waited for" : `${label(state)}. It waited for`;
   const words =
     state === "open"
       ? `Waits for ${need} until ${moment(until)}`
