@@ -3,6 +3,7 @@ package larkspur.archive;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -250,10 +251,10 @@ public final class Archive {
     public void complete(int shard, Request request, Reply reply, Consumer<Reply> then) {
         if (reply.getLookup().getSlicesCount() == 0 && (request.hasList() || reply.hasKeySearch())) {
             // It takes no room in the budget, which other look-ups fill while the archive hangs.
-            then.accept(Recalled.complete(request, reply, List.of()));
+            then.accept(guarded(() -> Recalled.complete(request, reply, List.of())));
             return;
         }
-        Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
+        Optional<Reply> withoutIt = attempt(() -> Recalled.beginning(request, reply, List.of()));
         if (reader == null) {
             reads.complain("the cluster has an archive, and its settings name none with --archive");
             then.accept(withoutIt.orElse(UNAVAILABLE));
@@ -278,7 +279,8 @@ public final class Archive {
             reader.search(shard, request.getSearch(), reply.getLookup(), found -> {
                 budget.release(customer, mostBytes);
                 then.accept(found.filter(step -> charge(customer, step.copies()))
-                        .map(step -> OrderSearches.complete(request.getSearch(), reply, step.copies(), step.end()))
+                        .map(step -> guarded(
+                                () -> OrderSearches.complete(request.getSearch(), reply, step.copies(), step.end())))
                         .orElse(UNAVAILABLE));
             });
             return;
@@ -290,11 +292,26 @@ public final class Archive {
                 then.accept(UNAVAILABLE);
                 return;
             }
-            then.accept(
-                    found.whole()
-                            ? Recalled.complete(request, reply, copies)
-                            : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE));
+            then.accept(guarded(() -> found.whole()
+                    ? Recalled.complete(request, reply, copies)
+                    : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE)));
         });
+    }
+
+    private Reply guarded(Supplier<Reply> making) {
+        return attempt(() -> Optional.of(making.get())).orElse(UNAVAILABLE);
+    }
+
+    /** Making a reply changes no state, so an order that it can't be made from costs only this request. */
+    private Optional<Reply> attempt(Supplier<Optional<Reply>> making) {
+        try {
+            return making.get();
+        } catch (RuntimeException bug) {
+            reads.complain("a reply could not be made from its orders, with a "
+                    + bug.getClass().getSimpleName() + " at "
+                    + Arrays.stream(bug.getStackTrace()).limit(3).toList());
+            return Optional.empty();
+        }
     }
 
     private boolean charge(String customer, List<Copy> copies) {

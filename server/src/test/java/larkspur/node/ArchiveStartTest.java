@@ -17,8 +17,11 @@ import larkspur.archive.ArchiveSettings;
 import larkspur.archive.Intakes;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreThreads;
 import larkspur.intake.v1.ArchiveRequest;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.ShardMap;
 import larkspur.testkit.Simulation;
@@ -33,19 +36,8 @@ class ArchiveStartTest {
         Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rwxr-xr-x"));
         Simulation simulation = new Simulation(1);
         List<Runnable> writes = new ArrayList<>();
-        var setup = new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, writes::add, _ -> {});
 
-        var archive = new Archive(
-                simulation.loop(),
-                simulation.start(0).network(),
-                simulation.newRandom(),
-                new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
-                new Silent(),
-                setup,
-                _ -> {
-                    throw new AssertionError("there is no backup");
-                },
-                PrivacySettings.DEFAULT::eraseWithin);
+        var archive = start(simulation, writes::add);
         archive.follow(
                 new ArchiveSettings(StoreAddress.ofFolder(root.toString()), Duration.ofDays(1), true),
                 StoreAddress.NONE);
@@ -65,6 +57,33 @@ class ArchiveStartTest {
         assertThat(StoreFlags.unlessItHangs(deadMount::join)).isEmpty();
 
         deadMount.complete(Optional.empty());
+    }
+
+    @Test
+    void anOrderThatNoReplyCanBeMadeFromCostsOnlyItsRequest() {
+        Request.Builder list = Request.newBuilder();
+        list.getListBuilder().setCustomer("alice").setLimit(10);
+        Reply.Builder partial = Reply.newBuilder();
+        partial.getOrdersBuilder().addOrdersBuilder().setCustomer("alice").setId("no id");
+        List<Reply> replies = new ArrayList<>();
+
+        start(new Simulation(1), _ -> {}).complete(0, list.build(), partial.build(), replies::add);
+
+        assertThat(replies).extracting(Reply::getRefusal).containsExactly(Refusal.ARCHIVE_UNAVAILABLE);
+    }
+
+    private static Archive start(Simulation simulation, StoreThreads writes) {
+        return new Archive(
+                simulation.loop(),
+                simulation.start(0).network(),
+                simulation.newRandom(),
+                new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
+                new Silent(),
+                new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, writes, _ -> {}),
+                _ -> {
+                    throw new AssertionError("there is no backup");
+                },
+                PrivacySettings.DEFAULT::eraseWithin);
     }
 
     /** Shards that never answer. */
