@@ -39,7 +39,9 @@ test("an answered challenge is not asked again while payment is down", async () 
   await button(list, "Confirm payment").waitFor();
   await cluster.setFaults("payment", [{ fault: "refuse" }]);
   await button(list, "Confirm payment").click();
-  await button(shop, "Yes, approve it").click();
+  // The first reply is lost, so the shop meets its own answer at the bank.
+  await shop.route("**/api/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await Promise.all([shop.waitForResponse("**/api/payments"), button(shop, "Yes, approve it").click()]);
   await sees(list, "We have your answer, and are checking with your bank.");
   await shop.reload();
   await sees(list, "We have your answer, and are checking with your bank.");

@@ -4,6 +4,7 @@ import { newKey, request } from "./http.js";
 
 const NAME = "larkspur.wishes";
 const PATHS = { cancel: "/api/cancellations", refund: "/api/refunds", accept: "/api/acceptances" };
+const CONFLICT = 409;
 const RETRY_AFTER_MS = 1000;
 /** A wish that is granted sooner needs no word of its own. */
 const LATE_AFTER_MS = 2000;
@@ -12,7 +13,7 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /**
  * `asked` is the page's message. `trouble` is the shop's refusal, null once it has granted the wish, and absent until it has decided.
- * @typedef {{asked: {ask: string, order: string}, body: object, late?: boolean, trouble?: ?string}} Wish
+ * @typedef {{asked: {ask: string, order: string}, body: object, tried?: boolean, late?: boolean, trouble?: ?string}} Wish
  */
 export class Wishes {
   /** @type {Wish[]} */
@@ -47,10 +48,19 @@ export class Wishes {
     const late = setTimeout(() => this.#change(wish, { late: true }), LATE_AFTER_MS);
     let trouble;
     while (trouble === undefined) {
-      trouble = await request(PATHS[wish.asked.ask] ?? "/api/payments", { method: "POST", body: wish.body }).then(
-        () => null,
-        (failure) => (failure.status >= 400 && failure.status < 500 ? failure.message : sleep(RETRY_AFTER_MS)),
-      );
+      // The bank refuses a second answer, also when the first was an earlier try of this wish.
+      const mayBeAnswered = wish.tried && wish.asked.ask === "action";
+      this.#change(wish, { tried: true });
+      try {
+        await request(PATHS[wish.asked.ask] ?? "/api/payments", { method: "POST", body: wish.body });
+        trouble = null;
+      } catch ({ status, message }) {
+        if (status >= 400 && status < 500) {
+          trouble = mayBeAnswered && status === CONFLICT ? null : message;
+        } else {
+          await sleep(RETRY_AFTER_MS);
+        }
+      }
     }
     clearTimeout(late);
     this.#change(wish, { trouble });
