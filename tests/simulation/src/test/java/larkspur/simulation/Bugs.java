@@ -42,7 +42,23 @@ enum Bugs implements Plant {
     NO_START_GATE(Promise.P1, Fault.LAST_COPY_AWAY) {
         @Override
         public Network network(int node, Network network, Loop loop) {
-            return new GatelessNetwork(network, loop);
+            // The true answers would still make a start that has not passed its check give way to the last copy.
+            return new GatelessNetwork(
+                    new Tap(network, (_, _, message) -> {
+                        if (message instanceof Envelope envelope && envelope.hasAnswer()) {
+                            Envelope.Builder blank = envelope.toBuilder();
+                            blank.getAnswerBuilder().clearCheckedEnd();
+                            return blank.build();
+                        }
+                        return message;
+                    }),
+                    loop);
+        }
+
+        // The fence would notice nearly every such loss, and close the shard before an order was missed.
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return RecoveryBugs.FENCE_THAT_IGNORES_LATER_CALLS.providerClient(client, loop);
         }
 
         // On an empty disk the hold would wait for the same peers.
