@@ -50,7 +50,7 @@ export class Wishes {
     while (trouble === undefined) {
       // The bank refuses a second answer, also when the first was an earlier try of this wish.
       const mayBeAnswered = wish.tried && wish.asked.ask === "action";
-      this.#change(wish, { tried: true });
+      this.#store(wish, { tried: true });
       try {
         await request(PATHS[wish.asked.ask] ?? "/api/payments", { method: "POST", body: wish.body });
         trouble = null;
@@ -66,9 +66,13 @@ export class Wishes {
     this.#change(wish, { trouble });
   }
 
-  #change(wish, fields) {
+  #store(wish, fields) {
     Object.assign(wish, fields);
     sessionStorage.setItem(NAME, JSON.stringify(this.all));
+  }
+
+  #change(wish, fields) {
+    this.#store(wish, fields);
     this.#onChange(wish);
   }
 }
