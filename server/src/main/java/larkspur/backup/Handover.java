@@ -45,14 +45,14 @@ final class Handover {
     }
 
     /** Reads how far the store has got, unless that is under way. */
-    void look() {
+    void look(int timeline) {
         if (looking) {
             return;
         }
         looking = true;
         atFirstLook = OptionalLong.of(atFirstLook.orElseGet(() -> tail.end().index()));
         ClusterShape shape = to.shape().get();
-        to.segments().run(() -> restorable(shape), outcome -> {
+        to.segments().run(() -> restorable(shape, timeline), outcome -> {
             looking = false;
             outcome.flatMap(latest -> latest)
                     .ifPresent(latest -> storeIndex = latest.state().getLast().getIndex());
@@ -60,8 +60,10 @@ final class Handover {
     }
 
     /** Blocks. The group's latest state, if the store also has all that a restore needs of other groups to take that. */
-    private Optional<RestorePoint> restorable(ClusterShape shape) throws IOException {
-        Optional<RestorePoint> latest = folder.syncedLatest();
+    private Optional<RestorePoint> restorable(ClusterShape shape, int timeline) throws IOException {
+        // A history that a restore has undone may have a longer log, and has none of this one's entries.
+        Optional<RestorePoint> latest =
+                folder.syncedLatest().filter(point -> point.chain().fence().timeline() >= timeline);
         if (latest.isEmpty()) {
             return latest;
         }
@@ -70,7 +72,10 @@ final class Handover {
                 ? point.state().getStoredSplit() >= lastSplit
                         || StoredSplits.beside(folder, shape.getShards()).reach(lastSplit)
                 : new OtherGroups(folder, shape, to.restorable(), OtherGroups.PATIENCE_WITH_FIRST_GROUP)
-                        .allow(point.chain().fence().timeline(), lastSplit);
+                        .allow(
+                                point.chain().fence().timeline(),
+                                lastSplit,
+                                point.state().hasBase());
         return latest.filter(_ -> isTaken);
     }
 }

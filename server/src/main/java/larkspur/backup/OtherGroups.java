@@ -32,9 +32,12 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable,
                 waited.toMillis() / WAITED_FOR_A_PAUSE, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
     }
 
-    /** @param lastSplit the highest shard whose split the chain rests on, or 0 */
-    boolean allow(int timeline, int lastSplit) throws IOException {
-        return haveBases() && haveReached(timeline) && haveSplitsThrough(lastSplit);
+    /**
+     * @param lastSplit the highest shard whose split the chain rests on, or 0
+     * @param hasBase false for a chain that goes on from a fork, which its parent made only once it had found all this
+     */
+    boolean allow(int timeline, int lastSplit, boolean hasBase) throws IOException {
+        return haveBases() && haveReached(timeline) && haveSplits(lastSplit, hasBase);
     }
 
     private boolean haveBases() throws IOException {
@@ -79,9 +82,10 @@ record OtherGroups(GroupFolder own, ClusterShape shape, Set<GroupId> restorable,
         return true;
     }
 
-    private boolean haveSplitsThrough(int last) throws IOException {
+    /** A restore can't stop a parent before a fork that is older than its base, so it needs that child too, whoever asks. */
+    private boolean haveSplits(int last, boolean alsoLaterOnes) throws IOException {
         StoredSplits splits = StoredSplits.beside(own, shape.getShards());
-        for (int shard = shape.getShards(); shard <= last; shard++) {
+        for (int shard = shape.getShards(); shard <= last || (alsoLaterOnes && splits.isCountedOn(shard)); shard++) {
             Optional<RestorePoint> child = splits.points().latestOf(shard);
             if (child.isEmpty() || !splits.canTake(child.get())) {
                 return false;

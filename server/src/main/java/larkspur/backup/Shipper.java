@@ -221,7 +221,7 @@ final class Shipper {
         if (isLive()) {
             advance();
         } else if (!isHandedOver()) {
-            handover.look();
+            handover.look(group.fence().fence().timeline());
         }
     }
 
@@ -326,8 +326,9 @@ final class Shipper {
         Duration waited = Duration.ofNanos(to.loop().nanoTime() - beganNanos);
         OtherGroups others = new OtherGroups(folder, to.shape().get(), to.restorable(), waited);
         // A chain that goes on from a fork has its split sought anyway.
-        int split = stored.hasBase() ? storedSplit : 0;
-        to.segments().run(() -> others.allow(sought.fence().timeline(), split), allowed -> {
+        boolean hasBase = stored.hasBase();
+        int split = hasBase ? storedSplit : 0;
+        to.segments().run(() -> others.allow(sought.fence().timeline(), split, hasBase), allowed -> {
             if (allowed.orElse(false) && sought.equals(chain)) {
                 seekingOthers = false;
                 whole = true;

@@ -41,6 +41,13 @@ record StoredSplits(int founded, Points points) {
         return true;
     }
 
+    /** Whether the parent's latest state rests on the split that made this shard. */
+    boolean isCountedOn(int shard) throws IOException {
+        return points.latestOf(new ShardMap(founded, shard).parentOf(shard))
+                .filter(parent -> parent.state().getStoredSplit() >= shard)
+                .isPresent();
+    }
+
     /** Whether both halves of the split that made this group can be restored. */
     boolean canTake(RestorePoint child) throws IOException {
         return child.state().hasBase()

@@ -5,6 +5,7 @@ import static larkspur.simulation.BackupTest.restore;
 import static larkspur.simulation.BackupTest.turnOn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import larkspur.api.Topology;
 import larkspur.backup.Restore;
 import larkspur.directory.GroupPlacements;
@@ -221,6 +223,45 @@ class NewShardTest {
 
             assertThat(stopsWithoutError(shop, leaderOf(shop, 0))).isFalse();
         });
+    }
+
+    /** Shard 1's only base is from after it split shard 3 off, so a restore can neither take that split nor stop before it. */
+    @Test
+    void aNewStoreThatLacksALaterSplitsChildHasNoShardsOrders() {
+        Shop.run(plan(3, 2), Plant.NONE, shop -> {
+            shop.splitTo(4);
+            shop.world.backupStore.refuse("/orders-3/");
+            assertThat(FeedTest.change(shop, Map.of("backup", "/backup"))).isEqualTo(new Topology.Done());
+            shop.idle(10);
+            shop.place(20);
+            int node = IntStream.range(0, 3)
+                    .map(shard -> leaderOf(shop, shard))
+                    .filter(leader -> leader != leaderOf(shop, 3))
+                    .findFirst()
+                    .orElseThrow();
+            assertThatThrownBy(() -> shop.world.backups.fromStore(Restore.Choice.LATEST))
+                    .hasMessageContaining("orders-3");
+
+            assertThat(stopsWithoutError(shop, node)).isFalse();
+        });
+    }
+
+    /** The store's latest state is then the end of the history that was undone, whose log is the longer one. */
+    @Test
+    void aNodeThatHandsOverARestoredShardBeforeItsNewBaseStopsWithAnError() {
+        Shop shop = BeyondARestoreTest.outcome(plan(3, 1), Plant.NONE, opened -> opened);
+        turnOn(shop, WEEK, false);
+        Restore.Choice early = BackupTest.before(shop, Restore.DamageHandler.REFUSE);
+        shop.idle(5);
+        for (int order = 0; order < 100; order++) {
+            shop.ask(WaitsTest.waiting(shop, "customer-" + order, "payment", WEEK, "cancel"));
+        }
+        shop.idle(5);
+        shop.world.backupStore.refuseBases();
+        restore(shop, early);
+        shop.ask(WaitsTest.waiting(shop, "customer-late", "payment", WEEK, "cancel"));
+
+        assertThat(stopsWithoutError(shop, leaderOf(shop, 0))).isFalse();
     }
 
     /** The last shard is a child of the first, or a child of that child. */
