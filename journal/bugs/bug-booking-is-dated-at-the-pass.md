@@ -10,6 +10,6 @@
 
 **Tests.** `WaitsTest.anOrderThatWaitsBeforeItsConfirmationShowsItsBookingWithItsTime`.
 
-**Cost.** A pending or cancelled order can now show `booked` and a tracking number. It needs cluster version 7.
+**Cost.** A pending order can now show `booked` and a tracking number. A cancelled one keeps `booked`. At first it kept the number too, and the outside check found that a restore took that away. It needs cluster version 7.
 
 **What is left.** A booking whose hold has expired by the time intake hears of it is still dated at its confirmation.

@@ -277,7 +277,7 @@ LANES = (
             budget_s=BUDGET_S,
             rate=100,
             linger_s=5,
-            promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24", "D25"),
+            promises=(*UNTIMED_PROMISES, "P13", "D16", "D17", "D23", "D24", "D25", "D26"),
         ),
     ),
     (

@@ -115,9 +115,15 @@ class Order:
         """The results that can have rejected it for this reason. A challenge that never held is one."""
         if reason == "payment_declined" and self.tries() > 1:
             return "declined", "action_required"  # `cards` holds it against the last card
-        if reason == "payment_declined" and self.is_challenged() and self.first("authorized", "declined") == math.inf:
+        if reason == "payment_declined" and self.is_challenged() and not self._has_heard_from_a_bank():
             return ("action_required",)
         return (REJECTIONS.get(reason or "", ""),)
+
+    def _has_heard_from_a_bank(self) -> bool:
+        """A resume calls any payment declined that has been voided."""
+        voided = {hold.entry.key: hold.until for hold in self.effects["authorize"]}
+        verdicts = (entry for entry in self.entries if entry.result in ("authorized", "declined"))
+        return any(entry.at < voided.get(entry.contents.get("of"), math.inf) for entry in verdicts)
 
     def is_free(self) -> bool:
         return self.intent is not None and total(self.intent.body) == 0

@@ -256,6 +256,8 @@ public final class Lifecycle {
     private static void end(OrderState order, Status status, Reason reason) {
         order.status = status;
         order.reason = reason;
+        // A booking that was shown during a wait is undone.
+        order.trackingNumber = status == Status.CONFIRMED ? order.trackingNumber : "";
     }
 
     private static void reopen(OrderState order) {

@@ -68,6 +68,8 @@ public final class OrderViews {
                 || one.reason != other.reason
                 || one.erased != other.erased
                 || !one.laterFields.equals(other.laterFields)
+                // Whoever follows an order that is not settled is woken by its dead letters too.
+                || (!one.isSettled() && !one.trouble.letters().equals(other.trouble.letters()))
                 || !withoutVersion(subject, one).equals(withoutVersion(subject, other));
     }
 

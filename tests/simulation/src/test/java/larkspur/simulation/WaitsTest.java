@@ -103,6 +103,17 @@ class WaitsTest {
     }
 
     @Test
+    void aBookedOrderThatIsCancelledShowsNoTrackingNumber() {
+        run(shop -> {
+            SeenOrder order = place(shop, "confirm", LONG, "cancel");
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+
+            assertThat(shop.read(order).getTrackingNumber()).isEmpty();
+        });
+    }
+
+    @Test
     void aPassMayComeBeforeItsWaitOpens() {
         run(shop -> {
             shop.fail("refuse reserve");
