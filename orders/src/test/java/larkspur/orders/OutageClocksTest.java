@@ -1,19 +1,15 @@
 package larkspur.orders;
 
-import larkspur.spi.v1.Envelope;
-
-import java.util.Deque;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import larkspur.events.v1.Checkout;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Request;
+import larkspur.spi.v1.Envelope;
 import larkspur.spi.v1.OutageClock;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +28,9 @@ class OutageClocksTest {
         bench.deliverAll();
         // The link to intake is cut from here on.
         run(8000);
-        turn(false); pass(3000);
-assertThat(bench.read(early).getReason()).isEqualTo(Reason.DELAYED);
+        turn(false);
+        pass(3000);
+        assertThat(bench.read(early).getReason()).isEqualTo(Reason.DELAYED);
         Order late = bench.place("late");
 
         bench.deliverAll();
@@ -79,24 +76,27 @@ assertThat(bench.read(early).getReason()).isEqualTo(Reason.DELAYED);
     }
 
     @Test
-void eachVersionShowsTheSameWhileLateTicksComeIn() {
-Order order = bench.place("key");
-turn(true);
-run(500); bench.deliverAll(); run(12_000);
-assertThat(bench.read(order).getReason()).isEqualTo(Reason.DELAYED);
+    void eachVersionShowsTheSameWhileLateTicksComeIn() {
+        Order order = bench.place("key");
+        turn(true);
+        run(500);
+        bench.deliverAll();
+        run(12_000);
+        assertThat(bench.read(order).getReason()).isEqualTo(Reason.DELAYED);
 
-Map<Long, Order> byVersion = new HashMap<>();
-for (Deque<Envelope> ticks : bench.intake.waitingSenders()) {
-while (!ticks.isEmpty()) {
-bench.intake.hear(ticks.remove());
-Order shown = bench.read(order);
-assertThat(shown).isEqualTo(byVersion.computeIfAbsent(shown.getVersion(), _ -> shown));
-}
-}
-assertThat(byVersion).hasSizeGreaterThan(1);
-}
+        Map<Long, Order> byVersion = new HashMap<>();
+        for (Deque<Envelope> ticks : bench.intake.waitingSenders()) {
+            while (!ticks.isEmpty()) {
+                bench.intake.hear(ticks.remove());
+                Order shown = bench.read(order);
+                assertThat(shown).isEqualTo(byVersion.computeIfAbsent(shown.getVersion(), _ -> shown));
+            }
+        }
+        assertThat(byVersion).hasSizeGreaterThan(1);
+    }
 
-@Test void anOrderThatWaitsForAnotherCardBlamesNoOutage() {
+    @Test
+    void anOrderThatWaitsForAnotherCardBlamesNoOutage() {
         Request.Builder request = RulesBench.placing(
                 "key",
                 basket -> basket.setCheckout(Checkout.newBuilder().setTries(2).setTimeoutMillis(60_000)));

@@ -72,12 +72,13 @@ public final class Attempts {
         } else if (ran > 2 * (tx.elapsedMillis() - known.getHeardAt()) || ran > TICK_SLACK_MILLIS) {
             next.setLateFrom(known.getDownMillis())
                     .setLateTo(next.getDownMillis())
-                    .setLateUntil(toldAt); }
-// It moves the next attempt of each order that has missed it.
-if (next.getLateTo() != known.getLateTo()) {
-next.setStallChanges(next.getStallChanges() + VERSIONS_IN_A_CHANGE);
-}
-}
+                    .setLateUntil(toldAt);
+        }
+        // It moves the next attempt of each order that has missed it.
+        if (next.getLateTo() != known.getLateTo()) {
+            next.setStallChanges(next.getStallChanges() + VERSIONS_IN_A_CHANGE);
+        }
+    }
 
     /** Has all orders that wait in this one's step read as delayed, by one small write. They blame a provider again once it fails again. */
     static void noteStall(Transaction tx, OrderState order) {
@@ -341,10 +342,10 @@ next.setStallChanges(next.getStallChanges() + VERSIONS_IN_A_CHANGE);
     }
 
     /** The part of an outage that was heard of after the order was counted, and had gone by before. One that was failing already was there for all of it. */
-private static long missedMillis(OrderState order, OutageClock clock) {
-if (order.retries.failingMillis() > NEWS_SLACK_MILLIS) {
-return 0;
-}
+    private static long missedMillis(OrderState order, OutageClock clock) {
+        if (order.retries.failingMillis() > NEWS_SLACK_MILLIS) {
+            return 0;
+        }
         long heardLate = clock.getLateTo() - Math.max(clock.getLateFrom(), order.outage.downMillis());
         return Math.max(0, heardLate - Math.max(0, clock.getLateUntil() - order.countedAt));
     }

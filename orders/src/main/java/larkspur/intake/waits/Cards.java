@@ -93,7 +93,8 @@ public final class Cards {
             List<Card> cards = order.state().waits.getPayment().getCardsList();
             if (cards.stream().anyMatch(card -> nameOf(card).equals(name))) {
                 tried(order, name);
-            } else if (!order.state().isFinal() && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion())) {
+            } else if (!order.state().isFinal()
+                    && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion())) {
                 Card lost = Card.newBuilder()
                         .setTokenHash(Integer.parseUnsignedInt(name))
                         .build();

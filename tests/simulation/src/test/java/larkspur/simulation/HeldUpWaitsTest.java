@@ -196,7 +196,10 @@ class HeldUpWaitsTest {
 
     @Test
     void aCheckoutShowsNoAttemptsOfAnOutageThatItHasWaitedThrough() {
-        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 40), Plant.NONE, shop -> { SeenOrder order = checkOut(shop, "tok_decline", 3); shop.takeDown(PAYMENT); shop.place(30);
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 40), Plant.NONE, shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.takeDown(PAYMENT);
+            shop.place(30);
             shop.idle(20);
             shop.heal();
             shop.idle(20);
