@@ -33,9 +33,9 @@ Both comparisons ran before the second provider was asked for notes. Their scrip
 | Comparison | Result |
 |---|---|
 | `run` plays 80 seeds of 448 billion under each set of rules, and compares every committed state but for its version | All passed under both. 50 were alike to the end. In 26 a write first came at another time, which shifts the rest, so this was the weaker tool. In one more that showed as a time in the history. The other three first differed in a reason, twice, and in a renewal's time |
-| `shadow` plays 400 such seeds, and has the old rules derive the tally, and the events after each single change | In 80,450 transactions no tally differed. The events differed in 33, by their look all in recoveries |
+| `shadow` plays 400 such seeds, and has the old rules derive the tally, and the events after each single change | In 80,450 transactions no tally differed. The events differed in 32, by their look all in recoveries |
 
-In most of those 33, each wait's event now stands before its own step's. In six, the new rules tell of a challenge that the old ones had skipped. In three, the old rules had sent `payment.released` for an order that was being charged, from a state between two changes.
+In most of those 32, each wait's event now stands before its own step's. In seven, the new rules tell of a passed wait that the old ones had skipped. In three, the old rules had sent `payment.released` for an order that was being charged, from a state between two changes.
 
 ## What a plain order costs
 
