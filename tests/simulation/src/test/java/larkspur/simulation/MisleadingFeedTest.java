@@ -1,0 +1,113 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.events.OrderRef;
+import larkspur.feed.Destination;
+import larkspur.feed.EventIds;
+import larkspur.feed.FeedSettings;
+import larkspur.feed.Sink;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Known issues of the feed's ids and of its age. */
+class MisleadingFeedTest {
+    private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 5);
+
+    /** Takes every event but those of the refused customers. */
+    private static final class Receiver implements Plant {
+        final List<FeedEvent> events = new ArrayList<>();
+        final Set<String> refusedCustomers = new HashSet<>();
+
+        @Override
+        public FeedSettings feed(int node) {
+            return Topic.USUAL;
+        }
+
+        @Override
+        public Sink sink(int node, Loop loop, FeedSettings settings) {
+            return new Sink() {
+                @Override
+                public void locate(Consumer<Destination> then, Consumer<String> onFailure) {
+                    loop.execute(() -> then.accept(new Destination(settings.topic(), "id", "cluster")));
+                }
+
+                @Override
+                public void send(String cluster, List<FeedEvent> sent, Consumer<Outcome> then) {
+                    Predicate<FeedEvent> isRefused =
+                            event -> refusedCustomers.contains(new OrderRef(event.getOrder()).customer());
+                    sent.stream().filter(isRefused.negate()).forEach(events::add);
+                    Outcome outcome = new Outcome(
+                            List.of(), sent.stream().filter(isRefused).toList(), "too large");
+                    loop.schedule(Duration.ofMillis(1), () -> then.accept(outcome));
+                }
+            };
+        }
+    }
+
+    private final Receiver receiver = new Receiver();
+
+    @Test
+    @ExpectedToFail(value = "A restore takes the count of challenges back", withExceptions = KnownFailure.class)
+    void aChallengeThatOpensAfterARestoreHasANewId() {
+        Shop.run(SMALL, receiver, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_challenge_pass", 2);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.world.simulation.runUntil(() -> !challenges().isEmpty(), Duration.ofSeconds(10));
+
+            shop.world.recoveries.leaveParked();
+            shop.restore(copy);
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
+
+        FeedEvent first = challenges().getFirst();
+        FeedEvent second = challenges().getLast();
+        assertThat(second.getWait().getPaymentReference())
+                .isNotEqualTo(first.getWait().getPaymentReference());
+        KnownFailure.of(() -> assertThat(EventIds.of(second)).isNotEqualTo(EventIds.of(first)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The age counts from the first event ever set aside", withExceptions = KnownFailure.class)
+    void theFeedIsNoFurtherBehindThanItsOldestEvent() {
+        Duration behind = Shop.outcome(SMALL, receiver, shop -> {
+            receiver.refusedCustomers.addAll(List.of("customer-1", "customer-2"));
+            shop.ask(shop.world.shoppers.newOrder("customer-1"));
+            shop.idle(300);
+            long eventsOfAnOrder = shop.get("/v1/cluster").at("/feed/events").asLong();
+            assertThat(eventsOfAnOrder).isPositive();
+            shop.ask(shop.world.shoppers.newOrder("customer-2"));
+            shop.idle(5);
+
+            receiver.refusedCustomers.remove("customer-1");
+            shop.idle(70);
+
+            JsonNode feed = shop.get("/v1/cluster").required("feed");
+            assertThat(feed.required("events").asLong()).isEqualTo(eventsOfAnOrder);
+            receiver.refusedCustomers.clear();
+            return Duration.ofMillis(feed.required("lag_ms").asLong());
+        });
+
+        KnownFailure.of(() -> assertThat(behind).isLessThan(Duration.ofSeconds(80)));
+    }
+
+    private List<FeedEvent> challenges() {
+        return receiver.events.stream()
+                .filter(event -> event.getKind() == FeedEvent.Kind.WAIT_OPENED)
+                .toList();
+    }
+}

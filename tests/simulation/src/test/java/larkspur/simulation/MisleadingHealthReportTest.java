@@ -1,0 +1,101 @@
+package larkspur.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import larkspur.api.Topology;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Known issues: the health report gives an all-clear that it should not, or a wrong count. */
+class MisleadingHealthReportTest {
+    private static final Plan PLAN = Watch.plan(3, 1);
+
+    @Test
+    @ExpectedToFail(value = "A failed reading is forgotten before the next", withExceptions = KnownFailure.class)
+    void thereIsNoAllClearWhileTheListOfReturnedRefundsFails() {
+        List<String> reports = reportsWhileTheListAnswers(503);
+
+        KnownFailure.of(() -> assertThat(reports).doesNotContain("ok"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Any 200 counts as a good answer", withExceptions = KnownFailure.class)
+    void thereIsNoAllClearWhileTheListOfReturnedRefundsIsUnreadable() {
+        List<String> reports = reportsWhileTheListAnswers(200);
+
+        KnownFailure.of(() -> assertThat(reports).doesNotContain("ok"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No finding covers the limit on waiting orders", withExceptions = KnownFailure.class)
+    void thereIsNoAllClearWhileAShardIsAtItsWaitingLimit() {
+        String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            assertThat(FeedTest.change(shop, Map.of("waiting_limit", "1"))).isEqualTo(new Topology.Done());
+            beginAtAnAllClear(shop);
+            Duration month = Duration.ofDays(30);
+            SeenOrder first = WaitsTest.place(shop, "stock", month, "cancel");
+            Exchange.Builder second = WaitsTest.waiting(shop, "customer-2", "stock", month, "cancel");
+            assertThat(shop.askOnce(second).getProblem()).isEqualTo("waiting_full");
+            // The finding about that one 503 ends, but the next such order would get another.
+            shop.idle(2 * Watch.PROMISED_SECONDS);
+
+            String shown = shop.get("/v1/health").required("status").asString();
+            assertThat(shop.askOnce(second).getProblem()).isEqualTo("waiting_full");
+            WaitsTest.pass(shop, first);
+            return shown;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isNotEqualTo("ok"));
+    }
+
+    /** A minute of the report's status, after five minutes in which that list has had an empty object for its body. */
+    private static List<String> reportsWhileTheListAnswers(int status) {
+        AtomicBoolean failing = new AtomicBoolean();
+        AtomicInteger failures = new AtomicInteger();
+        Plant unreadableList = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> {
+                    if (failing.get() && request.path().equals("/v1/returned-refunds")) {
+                        failures.incrementAndGet();
+                        loop.execute(
+                                () -> then.accept(HttpResponse.of(status, "application/json", "{}".getBytes(UTF_8))));
+                    } else {
+                        client.send(request, timeout, then);
+                    }
+                };
+            }
+        };
+        return Shop.outcome(PLAN, unreadableList, shop -> {
+            beginAtAnAllClear(shop);
+            failing.set(true);
+            shop.idle(300);
+            assertThat(failures.get()).isGreaterThan(1);
+            List<String> shown = new ArrayList<>();
+            for (int look = 0; look < 12; look++) {
+                shown.add(shop.get("/v1/health").required("status").asString());
+                shop.idle(5);
+            }
+            failing.set(false);
+            return shown;
+        });
+    }
+
+    private static void beginAtAnAllClear(Shop shop) {
+        shop.world.fleet.judgeHealth();
+        shop.await("/v1/health", Watch::isAllClear);
+    }
+}

@@ -1,0 +1,139 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BiPredicate;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.load.v1.Units;
+import larkspur.platform.Loop;
+import larkspur.replication.Limits;
+import larkspur.replication.Store;
+import larkspur.testkit.KnownFailure;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Known issues: work that is bounded by its count of orders, and not by its bytes. */
+class UnboundedWorkTest {
+    private static final int LINES = 100;
+
+    /** Finds the most that a leader reads of its rows without letting its node do anything else. */
+    private static final class ReadsAtOnce implements Plant {
+        long mostBytes;
+
+        @Override
+        public Store store(Store store, Loop loop) {
+            return new SameStore(store) {
+                private long bytes;
+
+                @Override
+                public @Nullable ByteString get(ByteString key) {
+                    ByteString row = super.get(key);
+                    count(row == null ? 0 : row.size());
+                    return row;
+                }
+
+                @Override
+                public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
+                    super.scan(from, to, (key, row) -> {
+                        count(row.size());
+                        return visitor.test(key, row);
+                    });
+                }
+
+                private void count(int more) {
+                    if (bytes == 0 && more > 0) {
+                        loop.execute(() -> bytes = 0);
+                    }
+                    bytes += more;
+                    mostBytes = Math.max(mostBytes, bytes);
+                }
+            };
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A page counts only the bytes of its baskets", withExceptions = KnownFailure.class)
+    void aPageOfTheExportEndsEarlyIfItsOrdersHaveLargeRefunds() {
+        int orders = 60;
+        int onThePage = BeyondARestoreTest.outcome(plan(orders), Plant.NONE, shop -> {
+            Instant start = shop.world.story.now().minusSeconds(1);
+            List<SeenOrder> placed = shop.world.shoppers.customers().stream()
+                    .map(customer -> shop.ask(large(shop, customer, 1)).getOrders(0))
+                    .toList();
+            shop.awaitRest();
+            for (SeenOrder order : placed) {
+                for (int refund = 0; refund < 30; refund++) {
+                    Exchange.Builder request = Clients.refunding(order, "refund-" + refund, 1);
+                    for (int line = 0; line < LINES; line++) {
+                        request.getReadBuilder()
+                                .getRefundBuilder()
+                                .addLines(Units.newBuilder().setLine(line).setQuantity(1));
+                    }
+                    assertThat(shop.decide(request).getHttpStatus()).isEqualTo(202);
+                }
+            }
+            shop.awaitRest();
+
+            JsonNode page = shop.get("/v1/orders?limit=1000&changed_from=" + start + "&changed_before="
+                    + shop.world.story.now().plusSeconds(1));
+            return page.required("orders").size();
+        });
+
+        assertThat(onThePage).isPositive();
+        KnownFailure.of(() -> assertThat(onThePage).isLessThan(orders));
+    }
+
+    /** A step of a division reads about 1 MiB. */
+    @Test
+    @ExpectedToFail(
+            value = "One transaction reads all of the child's stuck orders",
+            withExceptions = KnownFailure.class)
+    void aSplitReadsLargeStuckOrdersInSteps() {
+        int orders = 400;
+        ReadsAtOnce reads = new ReadsAtOnce();
+        long mostBytes = BeyondARestoreTest.outcome(plan(orders), reads, shop -> {
+            shop.fail("refuse authorize");
+            shop.world.shoppers.customers().forEach(customer -> shop.ask(large(shop, customer, 250)));
+            shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong() == orders);
+            shop.idle(70);
+            reads.mostBytes = 0;
+
+            shop.splitTo(2);
+
+            assertThat(shop.backlog("stuck")).isEqualTo(orders);
+            return reads.mostBytes;
+        });
+
+        KnownFailure.of(() -> assertThat(mostBytes).isLessThan(3 << 20));
+    }
+
+    private static Plan plan(int customers) {
+        return Plan.scripted(
+                List.of("", "", ""),
+                1,
+                10_000,
+                Duration.ofSeconds(5),
+                Duration.ofSeconds(1),
+                Limits.PRODUCTION,
+                customers);
+    }
+
+    private static Exchange.Builder large(Shop shop, String customer, int skuLetters) {
+        Exchange.Builder order = shop.world.shoppers.newOrder(customer);
+        var contents = order.getPlaceBuilder().getContentsBuilder().clearLines();
+        for (int line = 0; line < LINES; line++) {
+            contents.addLinesBuilder()
+                    .setSku(line + "x".repeat(skuLetters))
+                    .setQuantity(30)
+                    .setUnitPrice(10);
+        }
+        return order;
+    }
+}

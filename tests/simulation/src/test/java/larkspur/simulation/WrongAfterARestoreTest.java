@@ -1,0 +1,160 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.KnownFailure;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Known issues: what an order shows after a restore differs from what had happened to it. */
+class WrongAfterARestoreTest {
+    private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
+
+    @Test
+    @ExpectedToFail(value = "A recovery dates a capture by its own time", withExceptions = KnownFailure.class)
+    void aCaptureIsNotExportedAgainForTheTimeOfItsRecovery() {
+        List<String> capturedAt = new ArrayList<>();
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse capture");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.awaitRest();
+            capturedAt.add(timeOfCapture(shop, order).orElseThrow());
+            shop.idle(60);
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            timeOfCapture(shop, order).ifPresent(capturedAt::add);
+        });
+
+        // A capture that shows no time at all is not wrong.
+        Instant soonAfter = Instant.parse(capturedAt.getFirst()).plusSeconds(5);
+        KnownFailure.of(() -> assertThat(capturedAt).map(Instant::parse).allMatch(soonAfter::isAfter));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A recovery gives its cancellations no reason", withExceptions = KnownFailure.class)
+    void anOrderThatIsCancelledForItsLostBasketSaysWhy() {
+        SeenOrder cancelled = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            SeenOrder order = shop.placeHeldUpBy("refuse reserve");
+
+            shop.restore(copy);
+            shop.awaitRest();
+            return shop.read(order);
+        });
+
+        assertThat(cancelled.getStatus()).isEqualTo("cancelled");
+        assertThat(cancelled.getBasketLost()).isTrue();
+        KnownFailure.of(() -> assertThat(cancelled.getReason()).isNotEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A recovery can't tell that the pass came too late", withExceptions = KnownFailure.class)
+    void aWaitWhosePassWasRefusedReadsClosedAfterEachRecovery() {
+        List<String> states = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = WaitsTest.place(shop, "confirm", Duration.ofDays(30), "cancel");
+            Backups.Copy beforeThePass = shop.world.backups.take();
+            shop.awaitNodes();
+            // Payment keeps the pass's note, but the cancellation is decided before the node hears of that.
+            shop.fail("lose_reply void");
+            shop.world.clients.shop(Clients.passing(order, "gate"), _ -> {});
+            shop.world.simulation.runFor(Duration.ofMillis(100));
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.heal();
+            shop.awaitRest();
+            assertThat(WaitsTest.pass(shop, order).getProblem()).isEqualTo("wait_closed");
+            Backups.Copy afterTheEnd = shop.world.backups.take();
+
+            List<String> shown = new ArrayList<>();
+            for (Backups.Copy copy : List.of(beforeThePass, afterTheEnd)) {
+                shop.restore(copy);
+                shop.awaitRest();
+                SeenOrder recovered = shop.read(order);
+                assertThat(recovered.getStatus()).isEqualTo("cancelled");
+                shown.add(WaitsTest.state(recovered));
+            }
+            return shown;
+        });
+
+        KnownFailure.of(() -> assertThat(states).containsExactly("closed", "closed"));
+    }
+
+    /** The order may go on waiting, or be parked until an operator replays it. */
+    @Test
+    @ExpectedToFail(value = "A recovery ends the wait for another card", withExceptions = KnownFailure.class)
+    void anOrderWhoseShopperHasATryAndTimeLeftIsNotRejected() {
+        String status = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+            request.getPlaceBuilder()
+                    .setPaymentToken("tok_decline")
+                    .getCheckoutBuilder()
+                    .setTries(2)
+                    .setTimeoutMillis(Duration.ofMinutes(15).toMillis());
+            SeenOrder order = shop.ask(request).getOrders(0);
+            shop.idle(1);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+
+            shop.world.recoveries.leaveParked();
+            shop.restore(shop.world.backups.take());
+            String shown = shop.read(order).getStatus();
+            shop.intervene("cancel", order);
+            return shown;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isIn("pending", "stuck"));
+    }
+
+    /** Payment's clock and the nodes' steady clocks both show that the other two have stepped. */
+    @Test
+    @ExpectedToFail(value = "Two clocks that step together date an order's id", withExceptions = KnownFailure.class)
+    void ordersOfTwoHistoriesAreListedNewestFirstThoughTheWarehousesClockSteppedWithTheNodes() {
+        List<String> newestAndListed = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+            shop.world.providers.letWarehouseEchoClocks();
+            Backups.Copy empty = shop.world.backups.take();
+            stepClocks(shop, 1);
+            SeenOrder older = shop.placeHeldUpBy("refuse authorize");
+            stepClocks(shop, -1);
+            Backups.Copy withOlder = shop.world.backups.take();
+            shop.restore(empty);
+            SeenOrder newer = shop.decide(shop.world.shoppers.newOrder(older.getCustomer()))
+                    .getOrders(0);
+            shop.awaitRest();
+
+            shop.restore(withOlder);
+
+            JsonNode listed =
+                    shop.get("/v1/customers/" + older.getCustomer() + "/orders").required("orders");
+            assertThat(listed).hasSize(2);
+            return List.of(newer.getId(), listed.get(0).required("id").asString());
+        });
+
+        KnownFailure.of(() -> assertThat(newestAndListed.getLast()).isEqualTo(newestAndListed.getFirst()));
+    }
+
+    private static void stepClocks(Shop shop, int hours) {
+        SMALL.founders().forEach(node -> shop.world.fleet.stepClock(node, hours));
+        shop.idle(3);
+    }
+
+    private static Optional<String> timeOfCapture(Shop shop, SeenOrder order) {
+        return shop.get(Clients.pathOf(order))
+                .required("history")
+                .valueStream()
+                .filter(entry -> entry.required("outcome").asString().equals("captured"))
+                .findFirst()
+                .orElseThrow()
+                .path("at")
+                .stringValueOpt()
+                .filter(time -> !time.isEmpty());
+    }
+}
