@@ -12,3 +12,5 @@ A try that is under way at the erasure can still arrive. That lasts at most 30 s
 **Tests.** `ErasureTest.aTryOfTheFeedAfterTheErasureLacksTheMetadata`. D14 of the outside check said only that an event may lack erased metadata, and now demands it.
 
 **Cost.** In an outage of the receiver, each shard reads up to 256 KiB at each try, which is about once a second at most.
+
+**A later case.** A model tester found that one try could last much longer, while a slow receiver took a page in many small batches. Erased metadata went out 65 s after the 202. A webhook's try now hands the rest of its page back at its first success after 3 s, and that is read anew. The test is `WebhookSinkTest.theRestOfAPageThatGoesSlowlyIsHandedBackAtOnce`.

@@ -15,6 +15,9 @@ Doubling the size after each success was the first idea. By arithmetic, that slo
 
 **Tests.** `WebhookSinkTest.aBatchThatFailsForItsSizeGetsSmallerAndNoEventIsSetAside`, `aStatusCountsWhateverFollowsIt` and `aRetryAfterMayBeADate`. The second address has no Java test, since a test can't give a name two addresses without changing its whole JVM. The tester's `receiver_has_two_addresses.py` shows it.
 
-**Cost.** After an outage, a receiver gets a few dozen small batches before it gets full ones. The pages of all of a node's shards shrink together. I did not time the feed again.
+**Cost.** After an outage, a receiver gets a few dozen small batches before it gets full ones. I did not time the feed again.
 
 **What is left.** A joining node and the commands still use the JDK's client, and so try only the first address of a node's name.
+
+**What the fix broke.** A model tester found two things. The size was one for the whole node, so a receiver that failed on one shard's event held the other shards to 17 events a second, where 0.6.0 sent 247. Each shard now has its own size (`oneShardsFailuresLeaveAnothersBatchesWhole`).
+And Apache's client threw on a repeated `Content-Length` or on `Transfer-Encoding: identity`, before it gave the status. Such an answer now counts as having no body, and both are cases of `aStatusCountsWhateverFollowsIt`.

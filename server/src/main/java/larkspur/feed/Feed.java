@@ -260,6 +260,7 @@ public final class Feed {
         /** What became of the last page. It goes with each read until another page has been sent. */
         private ReadFeed report = ReadFeed.getDefaultInstance();
 
+        private @Nullable Sink own;
         private boolean busy;
         private boolean anyAside;
         private ByteString asideFrom = ByteString.EMPTY;
@@ -354,14 +355,14 @@ public final class Feed {
                 proceed(delivery);
             } else if (mayUse(delivery.to)) {
                 Loop.Timer silence = complainOfSilence();
-                requireNonNull(sink)
-                        .send(
-                                delivery.to.cluster(),
-                                events,
-                                outcome -> loop.execute(() -> {
-                                    silence.cancel();
-                                    unlessReplaced(() -> take(delivery, events, outcome));
-                                }));
+                own = own == null ? requireNonNull(sink).forOneShard() : own;
+                own.send(
+                        delivery.to.cluster(),
+                        events,
+                        outcome -> loop.execute(() -> {
+                            silence.cancel();
+                            unlessReplaced(() -> take(delivery, events, outcome));
+                        }));
             }
         }
 
@@ -373,15 +374,17 @@ public final class Feed {
                 delivery.held.add(event.getOrder());
             }
 
-            if (!outcome.unsent().isEmpty()) {
+            boolean hasFailed = !outcome.unsent().isEmpty() && outcome.pause().isPositive();
+            if (hasFailed) {
                 complain(outcome.cause());
-                after(outcome.pause(), () -> read(delivery));
-                return;
-            }
-            if (!outcome.refused().isEmpty()) {
+            } else if (!outcome.refused().isEmpty()) {
                 refusal = outcome.cause();
             }
-            proceed(delivery);
+            if (outcome.unsent().isEmpty()) {
+                proceed(delivery);
+            } else {
+                after(outcome.pause(), () -> read(delivery));
+            }
         }
 
         /** If not, the lane gives its page up, and starts again at a later beat. */

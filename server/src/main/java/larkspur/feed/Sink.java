@@ -17,7 +17,7 @@ public interface Sink {
      * @param unsent those that were not acknowledged. They may have arrived all the same, or may yet
      * @param refused those that the topic won't take as they are, however well it takes others
      * @param cause why not, in words
-     * @param pause how long the unsent must wait
+     * @param pause how long the unsent must wait. It is zero if nothing has failed, and they were only left for the next send
      */
     record Outcome(List<FeedEvent> unsent, List<FeedEvent> refused, String cause, Duration pause) {
         static final Duration USUAL_PAUSE = Duration.ofSeconds(1);
@@ -30,6 +30,11 @@ public interface Sink {
     /** The sink that these settings name. It connects at its first use. */
     static Sink open(FeedSettings settings, Trust trust) {
         return settings.isWebhook() ? new WebhookSink(settings, trust) : new KafkaSink(settings);
+    }
+
+    /** The same sink for one shard's sends, so that what it learns from their failures slows no other shard. Only this one is closed. */
+    default Sink forOneShard() {
+        return this;
     }
 
     /** Whether the events of one send arrive in their order, so that it may have several of one order. */

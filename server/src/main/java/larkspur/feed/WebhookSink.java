@@ -53,6 +53,8 @@ public final class WebhookSink implements Sink {
     private final Destination destination;
     private final WebhookSigner signer;
     private final Poster poster;
+    /** After this long the rest of a page is read anew, since an erasure may have changed it. */
+    private final Duration longestFromMemory;
     /** When the present run of failures began, or 0. */
     private final AtomicLong failingSinceNanos = new AtomicLong();
 
@@ -73,6 +75,19 @@ public final class WebhookSink implements Sink {
                 HexFormat.of().formatHex(Seal.sha256(settings.brokers().getBytes(UTF_8)), 0, Long.BYTES));
         this.signer = new WebhookSigner(settings.secrets());
         this.poster = new Poster(URI.create(settings.brokers()), trust, timeout);
+        this.longestFromMemory = timeout.dividedBy(10);
+    }
+
+    private WebhookSink(WebhookSink shared) {
+        this.destination = shared.destination;
+        this.signer = shared.signer;
+        this.poster = shared.poster;
+        this.longestFromMemory = shared.longestFromMemory;
+    }
+
+    @Override
+    public Sink forOneShard() {
+        return new WebhookSink(this);
     }
 
     /** Posts an empty batch, until the receiver has taken one. */
@@ -115,10 +130,12 @@ public final class WebhookSink implements Sink {
         List<FeedEvent> refused = new ArrayList<>();
         List<FeedEvent> unsent = new ArrayList<>();
         Answer last = new Answer(0, "", Duration.ZERO);
+        long beganNanos = System.nanoTime();
+        boolean isStale = false;
         while (!batches.isEmpty()) {
             List<FeedEvent> batch = new ArrayList<>();
             batches.pop().forEach(event -> (held.contains(event.getOrder()) ? refused : batch).add(event));
-            if (batch.isEmpty() || !unsent.isEmpty()) {
+            if (batch.isEmpty() || !unsent.isEmpty() || isStale) {
                 unsent.addAll(batch);
                 continue;
             }
@@ -130,6 +147,8 @@ public final class WebhookSink implements Sink {
             }
             Answer answer = post(batch);
             if (answer.isSuccess()) {
+                // Only after a success, so that each send gets somewhere.
+                isStale = System.nanoTime() - beganNanos > longestFromMemory.toNanos();
                 failingSinceNanos.set(0);
                 mostEvents.updateAndGet(size -> Math.min(size + Math.ceilDiv(size, 8), FeedOutbox.MOST_EVENTS));
                 continue;
@@ -152,7 +171,9 @@ public final class WebhookSink implements Sink {
             failingSinceNanos.set(0);
             return new Outcome(unsent, refused, last.cause);
         }
-        return new Outcome(unsent, refused, last.cause, pauseAfter(last));
+        return isStale
+                ? new Outcome(unsent, refused, last.cause, Duration.ZERO)
+                : new Outcome(unsent, refused, last.cause, pauseAfter(last));
     }
 
     /** It grows with the outage, and differs between shards so that they don't return together. */

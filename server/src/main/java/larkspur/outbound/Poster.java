@@ -17,12 +17,16 @@ import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpMessage;
+import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
@@ -59,6 +63,9 @@ public final class Poster implements AutoCloseable {
         this.timeout = timeout;
         this.client = HttpClients.custom()
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
+                        .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
+                                .incomingContentLengthStrategy(Poster::lengthOf)
+                                .build())
                         .setTlsSocketStrategy(new DefaultClientTlsStrategy(trust.jdkContext()))
                         // Its callers bound their requests, so none waits for another's connection.
                         .setMaxConnTotal(Integer.MAX_VALUE)
@@ -106,6 +113,15 @@ public final class Poster implements AutoCloseable {
     @Override
     public void close() {
         client.close(CloseMode.IMMEDIATE);
+    }
+
+    /** An answer whose length is unclear counts by its status, and the library does not use its connection again. */
+    private static long lengthOf(HttpMessage answer) {
+        try {
+            return DefaultContentLengthStrategy.INSTANCE.determineLength(answer);
+        } catch (HttpException _) {
+            return 0;
+        }
     }
 
     private static ByteString bodyOf(ClassicHttpResponse response) {

@@ -139,6 +139,8 @@ class WebhookSinkTest {
             strings = {
                 "204 No Content\r\nContent-Length: 4\r\n\r\n",
                 "204 No Content\r\nTransfer-Encoding: chunked\r\n\r\n",
+                "200 OK\r\nContent-Length: 2\r\nContent-Length: 2\r\n\r\nOK",
+                "200 OK\r\nTransfer-Encoding: identity\r\n\r\nOK",
                 "200 OK\r\nContent-Length: 4\r\n\r\nOK"
             })
     void aStatusCountsWhateverFollowsIt(String answer) throws IOException {
@@ -157,6 +159,34 @@ class WebhookSinkTest {
                             .unsent())
                     .isEmpty();
         }
+    }
+
+    @Test
+    void oneShardsFailuresLeaveAnothersBatchesWhole() {
+        Sink sink = new WebhookSink(new FeedSettings(receiver.url(), "", "", Receiver.SECRET), Trust.SYSTEM);
+        receiver.rule = (_, _) -> 500;
+        send(sink.forOneShard());
+        receiver.rule = (_, _) -> 204;
+        receiver.ids.clear();
+
+        assertThat(send(sink.forOneShard()).unsent()).isEmpty();
+        sink.close();
+
+        assertThat(receiver.ids).hasSize(1);
+    }
+
+    /** An erasure may have changed the rest meanwhile. */
+    @Test
+    void theRestOfAPageThatGoesSlowlyIsHandedBackAtOnce() {
+        receiver.rule = (_, _) -> {
+            Thread.sleep(1600);
+            return receiver.ids.size() == 1 ? 413 : 204;
+        };
+
+        Sink.Outcome outcome = send(Receiver.SECRET, Duration.ofSeconds(30));
+
+        assertThat(outcome.unsent()).isEqualTo(PAGE.subList(6, 12));
+        assertThat(outcome.pause()).isZero();
     }
 
     @Test
@@ -202,7 +232,7 @@ class WebhookSinkTest {
     }
 
     private Sink.Outcome send(String secrets) {
-        return send(secrets, Duration.ofSeconds(30));
+        return send(secrets, Duration.ofMinutes(10));
     }
 
     private Sink.Outcome send(String secrets, Duration timeout) {
@@ -211,10 +241,14 @@ class WebhookSinkTest {
 
     private static Sink.Outcome send(String url, String secrets, Duration timeout) {
         Sink sink = new WebhookSink(new FeedSettings(url, "", "", secrets), Trust.SYSTEM, timeout);
+        Sink.Outcome outcome = send(sink);
+        sink.close();
+        return outcome;
+    }
+
+    private static Sink.Outcome send(Sink sink) {
         CompletableFuture<Sink.Outcome> outcome = new CompletableFuture<>();
         sink.send("", PAGE, outcome::complete);
-        outcome.join();
-        sink.close();
         return outcome.join();
     }
 }
