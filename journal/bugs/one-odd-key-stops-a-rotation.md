@@ -11,3 +11,5 @@
 **Tests.** `StaffTest.anOddKeyStopsNoRotation` and `aHeaderIsJudgedByThePartsThatMatter`.
 
 **Cost.** The stored text no longer has the keys' certificates, so the first refresh after the upgrade counts as one change of the setting.
+
+**What the fix broke.** A model tester gave a public key with `"d": null`, as serializers write absent parts, and the set was refused as private. A part that is null now counts as absent, and `anOddKeyStopsNoRotation` has such a key.

@@ -11,3 +11,5 @@
 **Test.** `StaffTest.aWordInTheNameOfARoleIsNoScope`.
 
 **Cost.** An identity provider that puts several scopes into one entry of a list no longer grants them. The manual never allowed that form.
+
+**A later case.** A model tester sent the same role as a text, as a provider may for a person's only role, and it still granted `operate`. A text in `roles` or `permissions` is now split only if all of its words are scopes. The same test has that case.

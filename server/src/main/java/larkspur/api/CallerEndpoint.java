@@ -13,7 +13,7 @@ final class CallerEndpoint {
         String author = call.sender();
         List<String> scopes = call.member()
                 .map(member -> member.scopes().stream()
-                        .filter(scope -> scope.matches("read|refund|cancel|amend|operate|pass:.+"))
+                        .filter(Scopes::isKnown)
                         .sorted()
                         .toList())
                 .orElse(List.of(Scopes.OPERATE));

@@ -25,6 +25,10 @@ final class Scopes {
         };
     }
 
+    static boolean isKnown(String word) {
+        return word.matches("read|refund|cancel|amend|operate|pass:.+");
+    }
+
     static boolean allow(StaffTokens.Member member, String needed) {
         return member.scopes().contains(needed) || member.scopes().contains(OPERATE);
     }

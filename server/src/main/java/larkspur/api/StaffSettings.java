@@ -50,7 +50,7 @@ public record StaffSettings(String issuer, String audience, String jwks, String 
                 !audience.isEmpty(),
                 "--staff-audience is needed beside the keys, or a token for any other application would pass");
         require(
-                entriesOf(text).flatMap(key -> key.keySet().stream()).noneMatch(PRIVATE_PARTS::contains),
+                entriesOf(text).allMatch(key -> PRIVATE_PARTS.stream().allMatch(part -> key.get(part) == null)),
                 "--staff-jwks holds a private or shared key. Give only the public keys");
         List<JWK> usable = keysIn(text).stream()
                 .sorted(Comparator.comparing(JWK::toJSONString))
@@ -86,6 +86,7 @@ public record StaffSettings(String issuer, String audience, String jwks, String 
         }
         Map<String, Object> parts = new HashMap<>(entry);
         parts.keySet().retainAll(USED_PARTS);
+        parts.values().removeIf(Objects::isNull);
         try {
             return Optional.of(JWK.parse(parts))
                     .filter(key -> key instanceof ECKey || (key instanceof RSAKey && key.size() >= SHORTEST_RSA_BITS));

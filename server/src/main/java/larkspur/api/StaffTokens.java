@@ -39,6 +39,9 @@ final class StaffTokens {
     /** Identity providers differ in where they put what an application has been granted. */
     private static final List<String> SCOPE_CLAIMS = List.of("scope", "scp", "roles", "permissions");
 
+    /** OAuth defines these as texts with spaces between the scopes. */
+    private static final Set<String> OAUTH_CLAIMS = Set.of("scope", "scp");
+
     private static final List<String> CLAIMS = Stream.concat(
                     Stream.of("iss", "aud", "exp", "nbf"), SCOPE_CLAIMS.stream())
             .toList();
@@ -163,8 +166,7 @@ final class StaffTokens {
             throw invalid("must have an exp, and a name of " + Authors.RULE + " as its " + nameClaim);
         }
         Set<String> scopes = SCOPE_CLAIMS.stream()
-                .map(claims::getClaim)
-                .flatMap(StaffTokens::scopesIn)
+                .flatMap(claim -> scopesIn(claim, claims.getClaim(claim)))
                 // Case does not matter in a wait's name.
                 .map(scope -> scope.startsWith("pass:") ? WaitsInput.normalized(scope) : scope)
                 .collect(Collectors.toUnmodifiableSet());
@@ -177,10 +179,18 @@ final class StaffTokens {
                 claims.getExpirationTime().toInstant());
     }
 
-    /** An entry of a list is one name, even with spaces in it. Otherwise a role such as "May operate forklifts" would grant a scope. */
-    private static Stream<String> scopesIn(@Nullable Object claim) {
+    /**
+     * A role's name may have spaces, and one such as "May operate forklifts" must grant nothing. So an entry of a list is one name. A person's
+     * only role may come as a text, which is taken for several scopes only if it has no other word.
+     */
+    private static Stream<String> scopesIn(String name, @Nullable Object claim) {
         return switch (claim) {
-            case String text -> Stream.of(text.split(" "));
+            case String text -> {
+                List<String> words = List.of(text.strip().split(" +"));
+                yield OAUTH_CLAIMS.contains(name) || words.stream().allMatch(Scopes::isKnown)
+                        ? words.stream()
+                        : Stream.of(text);
+            }
             case List<?> list -> list.stream().filter(String.class::isInstance).map(String.class::cast);
             case null, default -> Stream.empty();
         };

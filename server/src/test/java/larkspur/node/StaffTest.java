@@ -96,12 +96,16 @@ class StaffTest {
             assertThat(cluster.get(0, "/v1/me", signed(ec, claims().claim(claim, List.of("refund", "other", "read"))))
                             .text())
                     .contains("{\"by\":\"staff:zoë\",\"scopes\":[\"read\",\"refund\"]}");
+            assertThat(cluster.get(0, "/v1/me", signed(ec, claims().claim(claim, "refund read")))
+                            .text())
+                    .contains("[\"read\",\"refund\"]");
         }
     }
 
     @Test
     void aWordInTheNameOfARoleIsNoScope() throws JOSEException {
         for (Object roles : List.of(
+                "May operate forklifts",
                 List.of("May operate forklifts"),
                 List.of(Map.of("value", "trainee", "display", "Must not operate anything")),
                 List.of(List.of("no", "operate", "here")),
@@ -154,7 +158,7 @@ class StaffTest {
                 "{'kty':'EC','crv':'BP-256','x':'AQ','y':'AQ'}",
                 "{'kty':'OKP','crv':'Unknown','x':'AQ'}",
                 "{'kty':'RSA','use':'sig','key_ops':['encrypt'],'n':'AQ','e':'AQAB'}",
-                "{'kid':'none'}"
+                "{'kid':'none','d':null}"
             })
     void anOddKeyStopsNoRotation(String odd) throws JOSEException {
         Map<String, Object> next = ec.toPublicJWK().toJSONObject();
