@@ -83,9 +83,12 @@ record VersionMarking(Loop loop, Directory directory, Reports reports, List<Witn
                 marks.size() * regions.size(),
                 question,
                 () -> {},
-                () -> then.accept(failures.stream()
-                        .findFirst()
-                        .map(failure ->
-                                ClusterVersion.NAME + " is refused: an adapter has not recorded it: " + failure)));
+                () -> then.accept(
+                        failures.stream()
+                                .findFirst()
+                                .map(
+                                        failure -> ClusterVersion.NAME + " is refused: an adapter has not recorded it: "
+                                                + failure
+                                                + ". Another may have, and an earlier release can then no longer run `recover`, so repeat the raise")));
     }
 }
