@@ -423,6 +423,11 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     @Override
+    public long presentStamp(Transaction tx) {
+        return Math.max(lastStamp(tx), Stamps.firstAt(tx.wallMillis()));
+    }
+
+    @Override
     public List<ByteString> undecided(Transaction tx, ByteString from, int most) {
         return UndecidedOrders.from(tx, from, most);
     }

@@ -68,6 +68,9 @@ public interface RecoveryRules extends Recoverable {
     /** No subject so far has a higher stamp. Only these subjects can have calls from before a change of the providers' regions. */
     long lastStamp(Transaction tx);
 
+    /** The same, but also above those of the subjects that the shard has lost, and may yet get back. */
+    long presentStamp(Transaction tx);
+
     /**
      * Goes through some of the subjects, and stops at one up to this stamp that may still make a call.
      *

@@ -74,6 +74,26 @@ class RegionChangeTest {
         assertThat(shop.executed()).filteredOn("capture"::equals).hasSize(2);
     }
 
+    /** The shard opens before it has searched the archive, so its last order then is not the last from before the change. */
+    @Test
+    void anOrderThatOnlyTheArchiveGivesBackIsRefundedAtItsFormerRegion() {
+        Shop shop = BeyondARestoreTest.outcome(plan(Layout.ONE_SHARD, 1), Plant.NONE, opened -> opened);
+        ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofSeconds(5)));
+        Backups.Copy empty = shop.world.backups.take();
+        Exchange charged = shop.ask(keyed(shop, "basket-1", "tok_1"));
+        shop.idle(60);
+        List.of(Provider.values()).forEach(shop.world.providers::deleteOldCalls);
+        retire(shop, 0, 1);
+
+        shop.world.recoveries.forgetLostOrders();
+        shop.restore(empty);
+        shop.idle(30);
+        shop.refund(shop.read(charged.getOrders(0)), "refund", 1);
+        shop.idle(5);
+
+        assertThat(shop.read(charged.getOrders(0)).getRefunds(0).getStatus()).isEqualTo("refunded");
+    }
+
     private static Exchange.Builder keyed(Shop shop, String key, String token) {
         Exchange.Builder order = shop.world.shoppers.newOrder("regular");
         order.getPlaceBuilder().setKey(key).setPaymentToken(token);

@@ -224,7 +224,7 @@ public final class ShardRecovery {
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setOpenIn(fenced.timeline())
                 .putAllAdapters(fenced.adapters())
-                .setMovedThrough(fenced.hasFormerRegions() ? rules.lastStamp(tx) : 0);
+                .setMovedThrough(fenced.hasFormerRegions() ? rules.presentStamp(tx) : 0);
         if (fenced.markedVersion() > tx.clusterVersion()) {
             request.setReservedForVersion(fenced.markedVersion()).setReservedThrough(rules.lastStamp(tx));
         }
