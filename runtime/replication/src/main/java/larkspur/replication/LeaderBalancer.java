@@ -91,7 +91,7 @@ final class LeaderBalancer {
             giveNothingFor(ROUND);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
             giveNothingFor(DOUBT);
-        } else if ((loop.nanoTime() - mayGiveAt >= 0 && !maySoonPass()) || loads.isRemote()) {
+        } else if ((loop.nanoTime() - mayGiveAt >= followersLagNanos() && !maySoonPass()) || loads.isRemote()) {
             giveAway(replicas);
         }
     }
@@ -185,6 +185,11 @@ final class LeaderBalancer {
         return loads.isOnlyShortOfCpu()
                 && (loads.own().getBestMillis() <= NodeLoads.SLOW_MILLIS
                         || loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos());
+    }
+
+    /** A follower may be one sync behind its leader in finding that their disks are equally slow. */
+    private long followersLagNanos() {
+        return Math.min(loop.load().usualSync().toNanos(), DOUBT.toNanos());
     }
 
     private void giveNothingFor(Duration time) {
