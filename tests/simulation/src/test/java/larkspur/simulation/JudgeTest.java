@@ -104,10 +104,16 @@ class JudgeTest {
             shop.awaitRest();
             shop.decide(Clients.erasing(order.getCustomer()));
             Exchange repeat = shop.decide(moving(order));
+            assertThat(repeat.getProblem()).isEqualTo("address_not_kept");
             rewrite(
                     shop,
                     repeat,
-                    other -> other.getReadBuilder().getAmendmentBuilder().addQuantities(99));
+                    other -> other.setHttpStatus(202)
+                            .clearProblem()
+                            .getReadBuilder()
+                            .getAmendmentBuilder()
+                            .addQuantities(99));
+            readLater(shop, order);
         });
     }
 
