@@ -49,6 +49,7 @@
         <include>tests/models/*.*</include>
         <include>experiments/**/*.md</include>
         <include>orders/src/main/java/larkspur/intake/orders/Lifecycle.java</include>
+        <include>orders/src/main/java/larkspur/intake/Finish.java</include>
         <include>orders/src/main/java/larkspur/intake/saga/OrderSaga.java</include>
         <include>orders/src/main/java/larkspur/intake/storefront/Storefront.java</include>
         <include>orders/src/main/java/larkspur/payment/Payment.java</include>
