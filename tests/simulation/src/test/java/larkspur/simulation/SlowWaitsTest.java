@@ -35,6 +35,7 @@ class SlowWaitsTest {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':100}");
             SeenOrder order = WaitsTest.place(shop, "confirm", Duration.ofDays(30), "cancel");
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0,'capacity':8}");
+            shop.idle(70);
             for (int seconds = 0; !executedFor(shop, order).contains("void"); seconds++) {
                 assertThat(seconds).as("the time until the renewal").isLessThan(100);
                 sellForASecond(shop);

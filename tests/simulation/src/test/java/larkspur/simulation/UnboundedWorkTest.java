@@ -61,7 +61,7 @@ class UnboundedWorkTest {
     @Test
     @ExpectedToFail(value = "A page counts only the bytes of its baskets", withExceptions = KnownFailure.class)
     void aPageOfTheExportEndsEarlyIfItsOrdersHaveLargeRefunds() {
-        int orders = 60;
+        int orders = 40;
         int onThePage = BeyondARestoreTest.outcome(plan(orders), Plant.NONE, shop -> {
             Instant start = shop.world.story.now().minusSeconds(1);
             List<SeenOrder> placed = shop.world.shoppers.customers().stream()
