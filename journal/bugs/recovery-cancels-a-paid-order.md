@@ -13,4 +13,7 @@ Each intent carries its call's position, so that the adapter lists a lost author
 
 **Cost.** A recovery's look-up reads the order's PaymentIntent, and its refunds if it has any. Each authorization and each reading of Stripe's list make one more query.
 
+**What the fix broke.** A model tester restored only the Stripe adapter's database, to before a confirmed order's failed capture and the declined card of its replay. The order became `rejected`. The adapter put the decline back, but a failed capture leaves nothing at Stripe, and a void that is put back lacks the mark of a confirmed order's void. So the ruling took the stored confirmation for a write that the cluster had dropped.
+Now a decline overrules a stored confirmation only if the records show that it was dropped: the nodes have voided the latest hold with an unmarked key, and the stored order has had no failed capture. Letting a stored confirmation always win would have been shorter, but would confirm an order whose shopper was told of its rejection. The rule costs no call. `RulingTest.aDeclineDoesNotRejectAConfirmedOrderWhoseCaptureAndVoidAreLost` and `aDeclineAfterAnOpenOrdersVoidOverrulesAStoredConfirmationUnlessItsCaptureHasFailed` show it. If the nodes too are restored to before the confirmation, nothing shows it, and the decline still rejects the order.
+
 **What is left.** If the notes have an order's first amendment and lack a later one, only payment's amounts reveal that. A finished order shows a lost refund only once it has been looked up, which `DisagreeingAdapterTest.aRefundThatBothHaveLostShowsAtOnce` shows.

@@ -221,10 +221,7 @@ final class RecoveredOrder {
 
     /** An operator may have answered a failure with a new card that the restore has lost, so such an order is left out of the bulk replay. */
     private boolean hasCaptureFailed() {
-        return stored.charge == Charge.FAILED
-                || History.has(stored, Outcome.CAPTURE_FAILED)
-                || ledger.hasLapsedCapture()
-                || ledger.wasHoldReplaced();
+        return stored.hasCaptureFailed() || ledger.hasLapsedCapture() || ledger.wasHoldReplaced();
     }
 
     private void awaitCapture() {

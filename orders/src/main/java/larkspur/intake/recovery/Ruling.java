@@ -30,8 +30,7 @@ final class Ruling {
         if (ledger.hasNote(Decision.CANCELLED) || stored.status == Status.CANCELLED) {
             return Optional.of(new Fact.Cancelled(ledger.reasonOfCancellation()));
         }
-        // An adapter that has lost the order's hold may still show a card that was declined before it.
-        if (ledger.decline().isPresent() && (ledger.holdsMade() > 0 || !stored.hasBeenAuthorized())) {
+        if (ledger.decline().isPresent() && canBeEndedByDecline(stored, ledger)) {
             return ledger.decline().map(decline -> new Fact.Declined(decline.getReceipt(), decline.getCode()));
         }
         if (ledger.wasFoundSoldOut()) {
@@ -64,6 +63,16 @@ final class Ruling {
                 && !note.getWasArchived()
                 && !stored.wishes(Decision.CANCELLED)
                 && (!note.getKeyContested() || ledger.hasAnyEffect());
+    }
+
+    private static boolean canBeEndedByDecline(OrderState stored, Ledger ledger) {
+        // A confirmed order's replay may be declined too, and a restored adapter finds that decline but not the failed
+        // capture.
+        if (stored.status == Status.CONFIRMED) {
+            return !stored.hasCaptureFailed() && ledger.wasHoldVoidedUnconfirmed();
+        }
+        // An adapter that has lost the order's hold may still show a card that was declined before it.
+        return ledger.holdsMade() > 0 || !stored.hasBeenAuthorized();
     }
 
     /** An order whose amendment is lost would be charged for the goods that it has dropped, unless its hold shows the lower total. */

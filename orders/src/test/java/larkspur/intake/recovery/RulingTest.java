@@ -11,6 +11,7 @@ import larkspur.events.Effect;
 import larkspur.events.v1.Step;
 import larkspur.intake.orders.Fact;
 import larkspur.intake.orders.OrderState;
+import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
 import larkspur.spi.UnreadableException;
@@ -52,6 +53,25 @@ class RulingTest {
         held.step = Step.SHIPPING;
 
         assertThat(Ruling.endingOf(held, ledger("authorize:declined"))).isEmpty();
+    }
+
+    /** The last has an earlier void of the nodes' own, which was a renewal's. */
+    @ParameterizedTest
+    @CsvSource({BOOKED, BOOKED + " void:voided:-ended", BOOKED + " void:voided authorize:authorized void:voided:-ended"
+    })
+    void aDeclineDoesNotRejectAConfirmedOrderWhoseCaptureAndVoidAreLost(String calls) {
+        assertThat(rule(Status.CONFIRMED, calls + " authorize:declined")).containsInstanceOf(Fact.Confirmed.class);
+    }
+
+    @Test
+    void aDeclineAfterAnOpenOrdersVoidOverrulesAStoredConfirmationUnlessItsCaptureHasFailed() {
+        Ledger ledger = ledger(BOOKED + " void:voided authorize:declined");
+        OrderState stored = new OrderState();
+        stored.status = Status.CONFIRMED;
+        assertThat(Ruling.endingOf(stored, ledger)).containsInstanceOf(Fact.Declined.class);
+
+        stored.charge = Charge.FAILED;
+        assertThat(Ruling.endingOf(stored, ledger)).containsInstanceOf(Fact.Confirmed.class);
     }
 
     @Test
