@@ -11,3 +11,6 @@
 **Test.** `RestoredDatabaseTest.aHoldWhoseVoidIsLostBlocksNoLaterOne`.
 
 **Cost.** One more query for each authorization, and one request to Stripe before a block.
+
+**What the fix broke.** A model tester dumped the database while a void was at Stripe, and restored it once the order had its next hold. Recovery now looks up an order that only waits, so it put that hold back, and then closed the void's key. The void's verdict drew the highest version, and seemed to undo the hold that stood. The order read `stuck` and `hold: none`, and its replay cancelled the good hold.
+A look-up now lists an undo just before the next answered call of the kind that it undoes, if its version would put it later. Listing every undo right after its own call would have put a challenge's void before the resumes, which the nodes then ignore. The rows are unchanged, and a look-up makes one subquery for each undo. `RestoredDatabaseTest.aVoidWhoseVerdictIsLostIsListedBeforeTheNextHold` shows it.

@@ -31,6 +31,16 @@ record CallTable(Database database) {
              FROM calls c LEFT JOIN keys k ON (k.key, k.order_id, k.operation) = (c.key, c.order_id, c.operation)
             """;
 
+    /**
+     * The nodes take an undo to be of the latest such call before it. After a restore an undo may be settled only once the next such call has
+     * been put back, so it is listed just before that one. It stays behind what else concerns its own call, such as a resume.
+     */
+    private static final String BEFORE_NEXT_CALL = """
+            SELECT lpad((min(later.version) - 1)::text, 19, '0') || '~'
+            FROM keys undone JOIN keys later USING (order_id, operation)
+            WHERE undone.key = k.of_key AND undone.verdict IS NOT NULL AND later.verdict IS NOT NULL
+                AND later.version > undone.version AND later.version < k.version""";
+
     private record Listed(String cursor, String json) {}
 
     /** Checks the request's fence and stores its position, as one step that is durable on return. */
@@ -148,12 +158,14 @@ record CallTable(Database database) {
         List<Listed> rows = database.query(
                 """
                 SELECT * FROM (
-                    SELECT (lpad(coalesce(k.version, 0)::text, 19, '0') || ' ' || c.key || ' ' || c.operation) COLLATE "C" AS place,
+                    SELECT (coalesce(CASE WHEN k.of_key IS NOT NULL AND max(c.reason) IS NULL THEN (""" + BEFORE_NEXT_CALL + """
+                    ) END, '')
+                        || lpad(coalesce(k.version, 0)::text, 19, '0') || ' ' || c.key || ' ' || c.operation) COLLATE "C" AS place,
                         jsonb_strip_nulls(jsonb_build_object(
                             'key', c.key, 'operation', c.operation, 'reason', max(c.reason), 'memo', max(c.memo),
                             'amount', max(c.amount)::text))
                             || coalesce(k.verdict, '{}')""" + WITH_VERDICTS + """
-                    WHERE c.order_id = ? AND c.operation <> ? GROUP BY c.key, c.operation, k.version, k.verdict) listed
+                    WHERE c.order_id = ? AND c.operation <> ? GROUP BY c.key, c.operation, k.version, k.of_key, k.verdict) listed
                 WHERE place > ? ORDER BY place LIMIT ?::int""",
                 row -> new Listed(row.getString(1), row.getString(2)),
                 order,

@@ -305,6 +305,23 @@ class RestoredDatabaseTest extends StripeFixture {
     }
 
     @Test
+    void aVoidWhoseVerdictIsLostIsListedBeforeTheNextHold() {
+        authorize();
+        stripe.beforeNextAnswer("cancel", this::dump);
+        voidHold();
+        authorizeAt(adapter, "second", GOOD_CARD);
+        passTheMarkAndRestore(1);
+        lookUp();
+
+        assertThat(adapter.closeKey("void")).isEqualTo("voided");
+        assertThat(lookUp().findValuesAsString("key")).containsExactly("hold", "hold-ended", "void", "second");
+        assertThat(money()).isEqualTo(HELD);
+
+        adapter.post("void", "void2", "'of':'second'");
+        assertThat(lookUp().findValuesAsString("key")).endsWith("void", "second", "void2");
+    }
+
+    @Test
     void aLookUpShowsALostCaptureWithItsAmountAndItsRefunds() {
         String paid = "a".repeat(32);
         String pending = "b".repeat(32);
