@@ -395,7 +395,7 @@ class AmendmentsTest {
                 .addAdjustments(Contents.Adjustment.newBuilder().setKind("tax").setAmount(200));
     }
 
-    private static Contents.Address.Builder elsewhere() {
+    static Contents.Address.Builder elsewhere() {
         return Contents.Address.newBuilder()
                 .setName("Mover")
                 .setLine1("2 Low Street")

@@ -143,6 +143,32 @@ class DisagreeingAdapterTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Recovery suspects a lost amendment only of an order that has not been dispatched",
+            withExceptions = KnownFailure.class)
+    void aShippedOrderWhoseNewAddressIsLostDoesNotShowItsOldOne() {
+        unjudged(shop -> {
+            SeenOrder order = waiting(shop, "shipping");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            shop.decide(Amenders.amending(
+                    order, "shipping", AskedAmendment.newBuilder().setShipTo(AmendmentsTest.elsewhere())));
+            shop.idle(1);
+            shop.awaitRest();
+            assertThat(last(shop, "book").getShipTo(0)).isEqualTo("Mover");
+            assertThat(shop.executed()).contains("dispatch");
+
+            shop.world.backups.restore(copy, () -> lose(shop, WAREHOUSE, "book", "unbook"));
+            shop.awaitRecovery();
+
+            SeenOrder found = shop.read(order);
+            assertThat(found.getCharge()).isEqualTo("charged");
+            KnownFailure.of(() -> assertThat(found.hasAmended()).isTrue());
+            assertThat(found.getAmended().hasShipTo()).isFalse();
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theDispatchRepeatsABookingThatTheWarehousesAdapterHasLost(boolean apart) {
