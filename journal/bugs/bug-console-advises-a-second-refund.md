@@ -8,7 +8,7 @@
 
 **Fix.** `OwedRefunds` is the one place that says what is owed. The order's new field `owed_refunds` and the list of failed refunds both come from it, and the pages only show them. A failed refund has a button that tries it again with its amount and lines. The refund's dialog reads the order again before it sends, and stops if somebody else has made a refund meanwhile. The finding no longer claims that nobody was paid.
 
-**Options.** A field in the request that names the failed refund would be exact, but programs that follow the manual send none, and orders already have retries without it. So a retry is inferred from time, lines and amount, by the rule in the runbook. Two refunds without lines can't be told apart, and the later counts as a retry, since a second payment can't be taken back. The order's page still lists both.
+**Options.** A field in the request that names the failed refund would be exact, but programs that follow the manual send none, and orders already have retries without it. So the first fix inferred a retry from time, lines and amount, which was unsound (see below).
 
 The list's rows are corrected when a refund changes, because an archived order is not at hand later. They are checked against the order when read too, because release 0.6.0 never corrects them.
 
@@ -16,4 +16,8 @@ The list's rows are corrected when a refund changes, because an archived order i
 
 **Cost.** One new field in an order that owes something, and one read of an order for each row of the list.
 
-**What is left.** A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.
+**What the fix broke.** A model tester broke the inference in four ways. Twice a real debt vanished, which 0.6.0 had shown: a refund of a second mug was taken for a retry of the first, and after a restore had lost a failure's time, any later refund was taken for its retry. Twice a clerk still paid double: one refund for the sum of two debts matched neither, and a retry made before the node had heard of the failure did not count.
+
+The second mug and the early retry leave the same records, apart from the time at which the node heard of the failure, and that says nothing of the shop's intent. So no rule over these records gets both right. Now a debt falls only where the order has no room for both refunds, in a line's units or in its total. Otherwise it stays, as an upper bound. The order's page and the refund's dialog then name the later refunds, say that Larkspur can't tell, and offer no **Try again…**. The new cases are in `OwedRefundsTest`, and in `decisions.test.js` as "failed refunds are not offered again". The tests that required a refund without lines to lower a debt now require that it does not.
+
+**What is left.** A retry without lines, or of some of a line's units, leaves the failed refund listed while the order has room for both (`OwedRefundsTest.aRetryWithoutLinesLeavesNothingOwed` is expected to fail). Only a field that names the failed refund can mend that. A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.

@@ -186,6 +186,26 @@ test("a refund that has failed three times is owed once", async () => {
   assert.equal(await page.getByRole("row", { name: order.id }).count(), 1);
 });
 
+for (const [name, lines, bodies, most] of [
+  ["their sum", LINES, [unit(0), unit(1), { amount: 3998 }], "$59.97"],
+  ["one of two units", [{ ...LINES[0], quantity: 2 }], [unit(0), unit(0)], "$39.98"],
+]) {
+  test(`failed refunds are not offered again after a refund of ${name}, which the page and its dialog name`, async () => {
+    const order = await sell("doubtful", { lines, payment_token: "tok_norefund" });
+    for (const body of bodies) {
+      await refund(order, body);
+    }
+    const page = await visit(order);
+    await sees(page, "A refund has failed.");
+
+    assert.equal(await showing(page, `Up to ${most} may be owed, but Larkspur can't tell.`), 1);
+    assert.equal(await button(page, "Try again…").count(), 1, "only the last refund has none after it");
+    await inspect(page, `decisions-doubt-${bodies.length}`);
+    await button(page, "Refund…").click();
+    await page.locator("dialog").getByText(`may have been made again as refund ${bodies.length}`).waitFor();
+  });
+}
+
 test("a refund's dialog sends nothing once somebody else has made a refund", async () => {
   const order = await sell("contested");
   const page = await visit(order);

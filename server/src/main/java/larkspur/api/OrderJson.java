@@ -157,8 +157,7 @@ final class OrderJson {
 
     private void order(Order order) {
         fetched = prefetch(order);
-        basket.read(
-                order.hasAmendment() ? Baskets.amended(order.getBasket(), order.getAmendment()) : order.getBasket());
+        basket.read(basketOf(order));
         json.raw(ID).string(order.getId());
         json.raw(CUSTOMER).string(order.getCustomer());
         json.raw(VERSION).number(order.getVersion());
@@ -197,7 +196,7 @@ final class OrderJson {
         basket.address();
         shipments(order.getShipmentsList());
         refunds(order.getRefundsList());
-        owed(order.getRefundsList(), order.getTotal());
+        owed(order);
         if (order.getWaitsCount() > 0) {
             waits(order.getWaitsList());
         }
@@ -307,8 +306,14 @@ final class OrderJson {
         json.raw(']');
     }
 
-    private void owed(List<Refund> refunds, long total) {
-        Map<String, Long> owed = refunds.isEmpty() ? Map.of() : OwedRefunds.of(refunds, total);
+    private static ByteString basketOf(Order order) {
+        return order.hasAmendment() ? Baskets.amended(order.getBasket(), order.getAmendment()) : order.getBasket();
+    }
+
+    private void owed(Order order) {
+        Map<String, Long> owed = order.getRefundsCount() == 0
+                ? Map.of()
+                : OwedRefunds.of(order.getRefundsList(), order.getTotal(), () -> basketOf(order));
         byte[] opening = OWED_REFUNDS;
         for (Map.Entry<String, Long> debt : owed.entrySet()) {
             json.raw(opening).raw(ID).string(debt.getKey()).raw(AMOUNT).number(debt.getValue());

@@ -1,25 +1,40 @@
 package larkspur.intake.changes;
 
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
 
 /**
- * What an order's failed refunds still owe its customer. A request doesn't say whether it tries a failed refund again, so that is read
- * from its time, its lines and its amount. A retry takes the debt over, and owes it in turn if it fails too.
+ * The most that an order's failed refunds can still owe its customer. A request doesn't say whether it tries a failed refund again, so a
+ * debt falls only where the order has no room for both, in its units or in its total. A retry takes the debt over, and owes it in turn if it fails too.
  */
 public final class OwedRefunds {
     private OwedRefunds() {}
 
-    /** By the failed refund's id, without those that owe nothing. The refunds are in the order in which they were asked for. */
-    public static Map<String, Long> of(List<Refund> refunds, long total) {
+    /** By the failed refund's id, without those that owe nothing. The basket is the amended one, and is read only if a refund has failed. */
+    public static Map<String, Long> of(List<Refund> refunds, long total, Supplier<ByteString> basket) {
+        if (refunds.stream().noneMatch(refund -> refund.getStatus() == Refund.Status.FAILED)) {
+            return Map.of();
+        }
+        PackedBasket ordered = PackedBasket.of(basket.get());
+        Map<Integer, Long> named = new HashMap<>();
         Map<Refund, Long> debts = new LinkedHashMap<>();
         long refundable = total;
-        for (Refund refund : refunds) {
-            takeOver(debts, refund);
+        // A recovery adds refunds in the order in which the provider lists them.
+        for (Refund refund : refunds.stream()
+                .sorted(Comparator.comparingLong(Refund::getRequestedAt))
+                .toList()) {
+            if (namesNoNewUnit(refund, named, ordered)) {
+                takeOver(debts, refund);
+            }
+            refund.getLinesList().forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
             if (refund.getStatus() == Refund.Status.FAILED) {
                 debts.put(refund, refund.getAmount());
             } else {
@@ -40,7 +55,7 @@ public final class OwedRefunds {
     private static void takeOver(Map<Refund, Long> debts, Refund later) {
         long left = later.getAmount();
         List<Map.Entry<Refund, Long>> retried = debts.entrySet().stream()
-                .filter(debt -> retries(later, debt.getKey(), debt.getValue()))
+                .filter(debt -> shareALine(later, debt.getKey()))
                 .sorted(Comparator.comparing(debt -> debt.getValue() != later.getAmount()))
                 .toList();
         for (Map.Entry<Refund, Long> debt : retried) {
@@ -50,16 +65,16 @@ public final class OwedRefunds {
         }
     }
 
-    private static boolean retries(Refund later, Refund failed, long owed) {
-        // A restore can lose either time, which is then 0.
-        if (later.getRequestedAt() != 0 && later.getRequestedAt() < failed.getSettledAt()) {
-            return false;
-        }
-        if (later.getLinesList().isEmpty() != failed.getLinesList().isEmpty()) {
-            return later.getAmount() == owed;
-        }
+    /** A restore may have lost the order's lines, and then nothing is known of its units. */
+    private static boolean namesNoNewUnit(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
+        return refund.getLinesList().stream()
+                .map(LineUnits::getLine)
+                .allMatch(line -> line < ordered.lines() && named.getOrDefault(line, 0L) >= ordered.quantity(line));
+    }
+
+    private static boolean shareALine(Refund later, Refund failed) {
         List<Integer> lines =
                 failed.getLinesList().stream().map(LineUnits::getLine).toList();
-        return lines.isEmpty() || later.getLinesList().stream().anyMatch(units -> lines.contains(units.getLine()));
+        return later.getLinesList().stream().anyMatch(units -> lines.contains(units.getLine()));
     }
 }

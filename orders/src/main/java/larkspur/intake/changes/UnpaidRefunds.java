@@ -15,6 +15,7 @@ import larkspur.intake.v1.ListUnpaidRefunds;
 import larkspur.intake.v1.RefundFailures;
 import larkspur.intake.v1.UnpaidRefund;
 import larkspur.intake.v1.UnpaidRefundPage;
+import larkspur.intake.waits.Amendments;
 import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
 import larkspur.spi.Table;
@@ -49,8 +50,8 @@ public final class UnpaidRefunds {
                 Tables.WAITING_REFUNDS.delete(tx, keyOf(order, earlier));
             }
         }
-        Map<String, Long> owedBefore = OwedRefunds.of(before, order.state().total);
-        Map<String, Long> owed = OwedRefunds.of(after, order.state().total);
+        Map<String, Long> owedBefore = owed(order, before);
+        Map<String, Long> owed = owed(order, after);
         for (Refund refund : after) {
             String id = refund.getId();
             if (RefundLists.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
@@ -99,12 +100,15 @@ public final class UnpaidRefunds {
     private static long owedNow(Transaction tx, UnpaidRefund row) {
         try {
             return StoredOrder.find(tx, new OrderRef(row.getOrder()))
-                    .map(order -> OwedRefunds.of(order.state().refunds, order.state().total)
-                            .getOrDefault(row.getId(), 0L))
+                    .map(order -> owed(order, order.state().refunds).getOrDefault(row.getId(), 0L))
                     .orElse(row.getAmount());
         } catch (FileAbsent _) {
             return row.getAmount();
         }
+    }
+
+    private static Map<String, Long> owed(StoredOrder order, List<Refund> refunds) {
+        return OwedRefunds.of(refunds, order.state().total, () -> Amendments.basketOf(order));
     }
 
     public static long recentFailures(Transaction tx) {

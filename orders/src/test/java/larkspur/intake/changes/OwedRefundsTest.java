@@ -7,28 +7,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwedRefundsTest {
-    private static final long TOTAL = 100;
+    private static final long TOTAL = 200;
+    private static final int TEAPOT = 0;
+    private static final int TRAY = 1;
+    private static final int ONE_OF_TWO_MUGS = 2;
+    private static final Basket BASKET = Basket.newBuilder()
+            .setCurrency("USD")
+            .addLines(line("TEAPOT", 1))
+            .addLines(line("TRAY", 1))
+            .addLines(line("MUG", 2))
+            .build();
 
     @Test
     void aRetryThatIsPaidOrPendingLeavesNothingOwed() {
-        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 40))).isEmpty();
-        assertThat(owed(refund(1, FAILED, 40), refund(2, PENDING, 40))).isEmpty();
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 40, TEAPOT)))
+                .isEmpty();
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, PENDING, 40, TEAPOT)))
+                .isEmpty();
     }
 
     @Test
     void retriesThatFailAreOwedOnce() {
-        assertThat(owed(refund(1, FAILED, 40), refund(2, FAILED, 40), refund(3, FAILED, 40)))
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, FAILED, 40, TEAPOT), refund(3, FAILED, 40, TEAPOT)))
                 .isEqualTo(Map.of("3", 40L));
     }
 
     @Test
     void aSmallerRetryLeavesTheRest() {
-        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 15))).isEqualTo(Map.of("1", 25L));
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 15, TEAPOT)))
+                .isEqualTo(Map.of("1", 25L));
     }
 
     @Test
@@ -40,23 +55,75 @@ class OwedRefundsTest {
 
     @Test
     void aRefundForSomethingElseIsNoRetry() {
-        assertThat(owed(refund(1, FAILED, 40, 0), refund(2, REFUNDED, 40, 1), refund(3, REFUNDED, 5)))
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 40, TRAY), refund(3, REFUNDED, 5)))
                 .isEqualTo(Map.of("1", 40L));
     }
 
     @Test
-    void aRetryMayLeaveTheLinesOutOrAddThem() {
-        assertThat(owed(refund(1, FAILED, 40, 0), refund(2, REFUNDED, 40))).isEmpty();
-        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 40, 0))).isEmpty();
+    void aRefundThatMayBeForAnotherUnitLeavesTheDebt() {
+        Refund first = refund(1, FAILED, 40, ONE_OF_TWO_MUGS);
+
+        assertThat(owed(first, refund(2, REFUNDED, 40, ONE_OF_TWO_MUGS))).isEqualTo(Map.of("1", 40L));
+        assertThat(owed(first, refund(2, FAILED, 40, ONE_OF_TWO_MUGS))).isEqualTo(Map.of("1", 40L, "2", 40L));
+    }
+
+    @Test
+    void nothingIsOwedForALineOnceAllItsUnitsArePaid() {
+        assertThat(owed(
+                        refund(1, FAILED, 40, ONE_OF_TWO_MUGS),
+                        refund(2, REFUNDED, 40, ONE_OF_TWO_MUGS),
+                        refund(3, REFUNDED, 40, ONE_OF_TWO_MUGS)))
+                .isEmpty();
+    }
+
+    @Test
+    void aDebtOutlastsARestoreThatLosesTheTimeOfItsFailure() {
+        Refund recovered = refund(1, FAILED, 10).toBuilder().clearSettledAt().build();
+
+        assertThat(owed(recovered, refund(2, REFUNDED, 15))).isEqualTo(Map.of("1", 10L));
+    }
+
+    @Test
+    void aRetryCountsThoughARecoveryListsItFirst() {
+        assertThat(owed(refund(2, REFUNDED, 40, TEAPOT), refund(1, FAILED, 40, TEAPOT)))
+                .isEmpty();
+    }
+
+    @Test
+    void aDebtStaysIfTheOrdersLinesAreLost() {
+        List<Refund> refunds = List.of(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 40, TEAPOT));
+
+        assertThat(OwedRefunds.of(
+                        refunds, TOTAL, BASKET.toBuilder().clearLines().build()::toByteString))
+                .isEqualTo(Map.of("1", 40L));
+    }
+
+    @Test
+    void aRefundWithoutLinesMayBeForAnythingAndLeavesTheDebt() {
+        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 15))).isEqualTo(Map.of("1", 40L));
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 40))).isEqualTo(Map.of("1", 40L));
+    }
+
+    @Test
+    @ExpectedToFail("A request can't name the refund that it tries again")
+    void aRetryWithoutLinesLeavesNothingOwed() {
+        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 40))).isEmpty();
     }
 
     @Test
     void noMoreIsOwedThanIsLeftOfTheOrder() {
-        assertThat(owed(refund(1, FAILED, 40, 0), refund(2, REFUNDED, 90))).isEqualTo(Map.of("1", 10L));
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, TOTAL - 10)))
+                .isEqualTo(Map.of("1", 10L));
+        assertThat(owed(refund(1, FAILED, TOTAL), refund(2, FAILED, TOTAL)).values())
+                .containsExactly(TOTAL);
     }
 
     private static Map<String, Long> owed(Refund... refunds) {
-        return OwedRefunds.of(List.of(refunds), TOTAL);
+        return OwedRefunds.of(List.of(refunds), TOTAL, BASKET::toByteString);
+    }
+
+    private static Line.Builder line(String sku, int quantity) {
+        return Line.newBuilder().setSku(sku).setQuantity(quantity).setUnitPrice(50);
     }
 
     private static Refund refund(int number, Refund.Status status, long amount, int... lines) {

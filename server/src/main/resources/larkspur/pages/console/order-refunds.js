@@ -11,6 +11,7 @@ import { outcomeOf } from "./refund-outcome.js";
 import { api, may } from "./session.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
+const STATES = { refunded: "which is paid", pending: "which is not paid yet", failed: "which failed too" };
 
 const pathOf = (order) => url`/v1/customers/${order.customer}/orders/${order.id}`;
 const owedOf = (order, refund) => order.owed_refunds?.find(({ id }) => id === refund.id)?.amount ?? 0;
@@ -19,10 +20,35 @@ export function refundable(order) {
   return order.charge === "charged" ? order.total - order.amount_refunded - refundSum(order, "pending") : 0;
 }
 
+const nameOf = (order, refund) =>
+  `refund ${order.refunds.indexOf(refund) + 1} (${money(refund.amount, order.currency)})`;
+
+/** The other refunds that may have tried this one again: all but those that are known to be earlier, or for other lines. */
+function possibleRetries(order, failed) {
+  const isEarlier = ({ requested_at }) => requested_at && failed.requested_at && requested_at < failed.requested_at;
+  const isForOtherLines = ({ lines }) =>
+    lines?.length && failed.lines?.length && !lines.some(({ line }) => failed.lines.some((own) => own.line === line));
+  return order.refunds.filter((other) => other !== failed && !isEarlier(other) && !isForOtherLines(other));
+}
+
+function doubtAbout(order, failed) {
+  const retries = possibleRetries(order, failed).map((other) => `${nameOf(order, other)}, ${STATES[other.status]}`);
+  return retries.length > 0 ? `It may have been made again as ${retries.join(", or ")}.` : "";
+}
+
 export function owedNotice(order) {
-  const owed = owedSum(order);
-  const detail = `${money(owed, order.currency)} is still owed, unless the customer has been paid for it in some other way.`;
-  return owed > 0 ? notice("bad", "A refund has failed.", detail) : "";
+  if (owedSum(order) === 0) {
+    return "";
+  }
+  const owed = money(owedSum(order), order.currency);
+  const doubts = order.refunds
+    .filter((refund) => owedOf(order, refund) > 0 && doubtAbout(order, refund))
+    .map((refund) => `The bank or the provider turned down ${nameOf(order, refund)}. ${doubtAbout(order, refund)}`);
+  const detail =
+    doubts.length > 0
+      ? `Up to ${owed} may be owed, but Larkspur can't tell. ${doubts.join(" ")} Check your own records before you pay.`
+      : `${owed} is still owed, unless the customer has been paid for it in some other way.`;
+  return notice("bad", "A refund has failed.", detail);
 }
 
 function standing(order, refund) {
@@ -30,8 +56,12 @@ function standing(order, refund) {
   if (refund.status !== "failed") {
     return refund.status === "refunded" ? "Paid" : "Not paid yet";
   }
-  return owed === 0
-    ? "Failed. A later refund has taken its place"
+  if (owed === 0) {
+    return "Failed. A later refund has taken its place";
+  }
+  const doubt = doubtAbout(order, refund);
+  return doubt
+    ? `Failed. Up to ${money(owed, order.currency)} may be owed. ${doubt}`
     : html`Failed. ${money(owed, order.currency)} is owed
       ${may("refund") ? html`<div><button @click=${() => proposeRefund(order, refund)}>Try again…</button></div>` : ""}`;
 }

@@ -12,8 +12,8 @@ const LISTS = {
   failed: {
     none: "Nothing is owed for a refund that failed in the last 30 days.",
     about:
-      "The provider turned these down, or the card's bank sent them back. Each leaves this list once it is made again. One that you pay by other means stays, so check your own records before you pay.",
-    amount: "Owed",
+      "The provider turned these down, or the card's bank sent them back. One that has been made again, or paid by other means, can stay in this list. So look at the order's later refunds and your own records before you pay.",
+    amount: "Owed at most",
     since: "Failed",
   },
   pending: {

@@ -74,7 +74,10 @@ class ReturnedRefundTest {
         shop.idle(2 * ROUND_SECONDS);
         assertThat(listedAsOwed()).containsExactly(40L);
 
-        shop.refund(order, "a part", 15);
+        shop.refund(order, "perhaps for something else", 15);
+        assertThat(listedAsOwed()).containsExactly(40L);
+
+        shop.refund(order, "all but a part", order.getTotal() - 40);
         assertThat(listedAsOwed()).containsExactly(25L);
 
         shop.refund(order, "the rest", 25);
