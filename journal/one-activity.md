@@ -26,6 +26,14 @@ A restore to before its note was asked for shows `attempt: 1` again, if no provi
 
 No step reports a failed follow-up. Intake blames a provider when an answer is 2.5 s late and that step tells of failing calls. Another order's failures can therefore get a slow provider blamed for a moment.
 
+## What the fix broke
+
+A model tester showed that the first version voided challenges which their shoppers had passed, although payment had returned before the budget's end. Intake gave a challenge up by its own timer, while the question still slept through its back-off, which lasts up to a minute. A forward call has a last try at the budget's end, and the question had none.
+
+The question now has the same budget and the same retry policy (`Caller.hasBudget`), so payment gives the challenge up only when a try that began after the budget's end has failed. Intake's timer remains for a question that gets no turn, as after a cold start in an outage, and fires a minute later. A second question at the budget's end was not built, since intake could take the answer to one for the answer to the other. `HeldUpWaitsTest.passedChallengesGoOnIfPaymentReturnsLateInTheBudget` failed before this change.
+
+That minute is a guess, and no proof. A question that waits longer for its turn at a provider that has returned is still given up without a last try.
+
 ## Old and new rules on the same seeds
 
 Both comparisons ran before the second provider was asked for notes. Their scripts are in `experiments/finish`.

@@ -82,14 +82,14 @@ record Challenging(StepWork work, OpenStep step) {
     }
 
     /** The payment may hold, so the order can't be called declined. */
-    void resumeFailed(Call resume, String error) {
+    void resumeFailed(Call resume, Reason reason, String error) {
         Call waiting = askedAbout(resume);
         if (waiting != null) {
-            work.park(waiting, Reason.PROCESSING_ERROR, error);
+            work.park(waiting, reason, error);
         }
     }
 
-    /** The question is still asked, but its answer no longer counts. */
+    /** The question has had no last try. It is still asked, but its answer no longer counts. */
     void giveUp() {
         Call waiting = waiting();
         if (waiting != null) {

@@ -20,6 +20,9 @@ public final class Unanswered {
     /** While nothing explains the delay, each pause is this part of it. */
     private static final int PAUSES_IN_A_DELAY = 8;
 
+    /** A call's last try is due at the end of the budget, and may have to wait for its turn at the gate. */
+    private static final long LAST_TRY_MILLIS = Backoff.LONGEST_WAIT_MILLIS;
+
     private Unanswered() {}
 
     /**
@@ -49,11 +52,13 @@ public final class Unanswered {
         }
     }
 
-    public static boolean hasSpentBudget(StoredOrder order) {
-        return order.state().retries.failingSince() != 0 && failingMillis(order) >= Attempts.budgetMillis(order.tx());
+    /** Whether the budget is spent, and the time for a last try is over too. */
+    public static boolean hasMissedLastTry(StoredOrder order) {
+        return order.state().retries.failingSince() != 0
+                && failingMillis(order) >= Attempts.budgetMillis(order.tx()) + LAST_TRY_MILLIS;
     }
 
-    /** When to {@link #count} again, on the store's elapsed time. It is 0 once the budget is spent. */
+    /** When to {@link #count} again, on the store's elapsed time. It is 0 once the last try is missed. */
     public static long nextLookMillis(StoredOrder order) {
         long now = order.tx().elapsedMillis();
         if (order.state().retries.failingSince() == 0) {
@@ -65,7 +70,9 @@ public final class Unanswered {
         }
         long failing = failingMillis(order);
         long roundEnds = Backoff.of(order.subject().key()).nextAttemptAt(failing);
-        return hasSpentBudget(order) ? 0 : now + Math.min(roundEnds, Attempts.budgetMillis(order.tx())) - failing;
+        long budget = Attempts.budgetMillis(order.tx());
+        long next = failing < budget ? Math.min(roundEnds, budget) : budget + LAST_TRY_MILLIS;
+        return hasMissedLastTry(order) ? 0 : now + next - failing;
     }
 
     private static long ageMillis(StoredOrder order) {

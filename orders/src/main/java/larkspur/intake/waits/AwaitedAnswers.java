@@ -23,13 +23,13 @@ import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
 /**
- * Keeps a provider from holding a waiting order up in silence. Its notes and its questions about a challenge are follow-ups, which the
- * steps try for ever and tell nobody of. So intake looks at each that stays unanswered:
+ * Keeps a provider from holding a waiting order up in silence. Its notes and its questions about a challenge are follow-ups, whose
+ * failures the steps tell nobody of. So intake looks at each that stays unanswered:
  *
  * <ul>
  *   <li>The other provider is asked for the note too. The order then goes on, and meets the outage as any order does.
  *   <li>An order that is still held up gets its reason and attempts.
- *   <li>A challenge is given up at the end of the retry budget, which makes the order stuck.
+ *   <li>Payment gives up a challenge whose last try fails. If the question gets no turn for that try, intake gives the challenge up.
  * </ul>
  *
  * An order whose note no provider takes does not become stuck, since a restore could then make it pending again. See
@@ -73,7 +73,7 @@ public final class AwaitedAnswers {
                 Unanswered.count(order, order.state().free ? List.of(first) : List.of(first, otherThan(first)));
             case AwaitingChallenge(int question) -> {
                 Unanswered.count(order, List.of(Step.PAYMENT));
-                if (Unanswered.hasSpentBudget(order)) {
+                if (Unanswered.hasMissedLastTry(order)) {
                     order.publish(new ResumeWanted(question, false, true));
                 }
             }

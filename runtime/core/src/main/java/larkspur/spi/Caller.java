@@ -47,6 +47,11 @@ public interface Caller extends Service {
      */
     default void onDuplicate(Transaction tx, Subject subject, Call call, String of, boolean ofThisTimeline) {}
 
+    /** Whether this follow-up has the retry budget of a forward call, and so may end in {@link #onAbandoned}. */
+    default boolean hasBudget(Call followUp, int clusterVersion) {
+        return false;
+    }
+
     /** Whether the call backs off and is tried again, instead of ending in {@link #onInvalid} or {@link #onUnusable}. */
     default boolean insistsOn(Call call) {
         return false;
@@ -82,7 +87,7 @@ public interface Caller extends Service {
     void onExpired(Transaction tx, Subject subject, Call call);
 
     /**
-     * A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is.
+     * A call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is.
      *
      * @param elsewhere whether it was the other provider that failed, without whose word the call could not leave
      */

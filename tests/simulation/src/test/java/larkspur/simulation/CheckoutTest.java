@@ -11,10 +11,12 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payments that need their shoppers. */
 class CheckoutTest {
@@ -321,6 +323,25 @@ class CheckoutTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A stuck order's card counts as tried", withExceptions = KnownFailure.class)
+    void aCardThatWasNeverSentIsRefusedOnceItsStuckOrderIsCancelled() {
+        String problem = Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.fail("refuse authorize");
+            shop.askOnce(givingCard(order, "a", "tok_new"));
+            shop.idle(15);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
+            shop.heal();
+            shop.awaitRest();
+            assertThat(tokensTried(shop)).doesNotContain("tok_new");
+            return shop.decide(givingCard(order, "a", "tok_new")).getProblem();
+        });
+
+        KnownFailure.of(() -> assertThat(problem).isEqualTo("no_card_needed"));
+    }
+
+    @Test
     void aCardThatARestoreLeavesUntriedIsRefused() {
         Shop.run(shop -> {
             SeenOrder order = checkOut(shop, "tok_decline", 2);
@@ -375,13 +396,17 @@ class CheckoutTest {
     }
 
     static SeenOrder checkOut(Shop shop, String token, int tries) {
+        return checkOut(shop, token, tries, Duration.ofSeconds(TIMEOUT_SECONDS));
+    }
+
+    static SeenOrder checkOut(Shop shop, String token, int tries, Duration timeout) {
         Exchange.Builder order =
                 shop.world.shoppers.newOrder(shop.world.shoppers.customers().getFirst());
         order.getPlaceBuilder()
                 .setPaymentToken(token)
                 .getCheckoutBuilder()
                 .setTries(tries)
-                .setTimeoutMillis(1000L * TIMEOUT_SECONDS);
+                .setTimeoutMillis(timeout.toMillis());
         SeenOrder placed = shop.ask(order).getOrders(0);
         shop.idle(1);
         return shop.read(placed);

@@ -11,7 +11,9 @@ import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
@@ -130,6 +132,73 @@ class HeldUpWaitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The other provider's note needs both fences", withExceptions = KnownFailure.class)
+    void anOrderThatTimesOutAfterAColdStartInAnOutageIsStuckAfterItsBudget() {
+        String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            shop.place(1);
+            shop.idle(2);
+            shop.cutPowerInAnOutageOf(PAYMENT);
+            SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), "pass");
+            shop.idle(3 * BUDGET_SECONDS);
+            String shown = shop.read(order).getStatus();
+            shop.heal();
+            shop.idle(70);
+            return shown;
+        });
+
+        KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A replay moves the wait's place in the list", withExceptions = KnownFailure.class)
+    void noPageMissesAWaitWhoseOrderIsReplayedMeanwhile() {
+        boolean found = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':70}");
+            place(shop, "payment", Duration.ofMinutes(5), "cancel");
+            place(shop, "payment", Duration.ofMinutes(5), "cancel");
+            SeenOrder order = place(shop, "stock", LONG, "cancel");
+            shop.takeDown(PAYMENT);
+            shop.idle(90);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.heal();
+            shop.idle(20);
+            JsonNode first = shop.get("/v1/waits?limit=1");
+            shop.intervene("replay", order);
+            shop.idle(5);
+            JsonNode rest =
+                    shop.get("/v1/waits?cursor=" + first.path("next_cursor").asString());
+            assertThat(state(shop.read(order))).isEqualTo("open");
+            shop.intervene("cancel", order);
+            shop.idle(300);
+            return (first.toString() + rest).contains(order.getId());
+        });
+
+        KnownFailure.of(() -> assertThat(found).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A question moves the wait's place in the list", withExceptions = KnownFailure.class)
+    void noPageMissesAChallengeThatIsAskedAboutMeanwhile() {
+        boolean found = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'resume':{'p50':900,'p99':900}}}");
+            SeenOrder order = checkOut(shop, "tok_challenge", 1, Duration.ofSeconds(45));
+            place(shop, "payment", Duration.ofSeconds(50), "cancel");
+            place(shop, "payment", Duration.ofSeconds(50), "cancel");
+            // The timer asks 30 s after the challenge began, and three of those have gone by.
+            shop.world.simulation.runFor(Duration.ofMillis(27_400));
+            JsonNode first = shop.get("/v1/waits?limit=1");
+            shop.idle(3);
+            JsonNode rest =
+                    shop.get("/v1/waits?cursor=" + first.path("next_cursor").asString());
+            assertThat(shop.read(order).getPaymentWait().getState()).isEqualTo("open");
+            shop.idle(40);
+            return (first.toString() + rest).contains(order.getId());
+        });
+
+        KnownFailure.of(() -> assertThat(found).isTrue());
+    }
+
+    @Test
     void noPageMissesAWaitWhoseHoldIsRenewedMeanwhile() {
         run(shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':70}");
@@ -166,6 +235,45 @@ class HeldUpWaitsTest {
             assertThat(CheckoutTest.summary(shop.read(order)))
                     .isEqualTo("stuck payment_unavailable unknown closed action");
             assertThat(listed(shop, "payment")).isEmpty();
+
+            shop.heal();
+            shop.idle(70);
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void passedChallengesGoOnIfPaymentReturnsLateInTheBudget(int count) {
+        Shop.run(Shop.small(Duration.ofSeconds(50), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            List<SeenOrder> orders = Stream.generate(() -> checkOut(shop, "tok_challenge_pass", 1))
+                    .limit(count)
+                    .toList();
+            shop.takeDown(PAYMENT);
+            orders.forEach(order -> shop.decide(waking(order)));
+            shop.idle(48);
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(orders.stream().map(shop::read))
+                    .extracting(SeenOrder::getCharge)
+                    .containsOnly("charged");
+            assertThat(shop.executed()).doesNotContain("void");
+        });
+    }
+
+    /** With no fence at payment, the question is never sent, and so never fails. */
+    @Test
+    void aChallengeWhoseQuestionGetsNoTurnIsStuckAMinuteAfterItsBudget() {
+        run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            shop.cutPowerInAnOutageOf(PAYMENT);
+            shop.decide(waking(order));
+            shop.place(1);
+            shop.idle(BUDGET_SECONDS + 30);
+            assertThat(shop.read(order).getStatus()).isEqualTo("pending");
+            shop.idle(40);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
 
             shop.heal();
             shop.idle(70);
