@@ -388,13 +388,19 @@ test("Enter in a refund's amount, which may begin with its point, only leads to 
   const { page, refunds } = await openOrder("typing");
   const sent = watchChanges(page);
   await button(page, "Refund…").click();
-  await page.getByLabel("Amount in USD").fill(".5");
-  await atOnce(page, async () => {
-    await page.keyboard.press("Enter");
-    await page.keyboard.press("Enter");
-  });
-  await page.waitForResponse("**/v1/cluster");
-  assert.deepEqual(sent, []);
+  const answer = button(page, "Refund order");
+  for (const typed of ["", ".5"]) {
+    await page.getByLabel("Amount in USD").fill(typed);
+    // Typing shields the button too, which would hide what Enter does.
+    await ready(answer);
+    await atOnce(page, async () => {
+      await page.keyboard.press("Enter");
+      await page.keyboard.press("Enter");
+    });
+    await page.waitForResponse("**/v1/cluster");
+    assert.deepEqual(sent, []);
+    assert.ok(await answer.evaluate((element) => element === document.activeElement));
+  }
 
   await press(page, button(page, "Refund order · $0.50"));
   await sees(page, "$0.50 has been refunded");
