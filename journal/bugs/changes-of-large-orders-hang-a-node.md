@@ -12,4 +12,7 @@ A step of the list of waits ends after 256 KiB of baskets, and a list that is re
 
 **Tests.** `ReadFloodTest.aFloodOfCancellationsIsRefusedLikeOneOfReads` and `aStepOfTheListOfWaitsReadsFewLargeOrders`.
 
+**The first fix missed repeats.** A second model tester gave an order of 239 bytes 100 refunds, so that it read as 93 kB, and had 18,000 callers repeat its placement. Two of three nodes with heaps of 819 MB died, in two runs of two.
+A repeat's request has not paid for what the order has since become, so its answer is now charged like a change's. Only a request's first answer can count as a repeat: a refusal after the order was made would deny it. The test is `aFloodOfRepeatsIsRefusedLikeOneOfReads`.
+
 **Cost.** A node answers about 130 changes of the largest orders a second, and 16 of one customer's. Orders of under 4 KiB are not counted.

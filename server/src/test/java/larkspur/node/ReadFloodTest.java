@@ -83,6 +83,20 @@ class ReadFloodTest {
     }
 
     @Test
+    void aFloodOfRepeatsIsRefusedLikeOneOfReads() {
+        place("alice", "k");
+
+        var flood = node.askAtOnce(
+                Collections.nCopies(200, placing("alice", "k").build()), Duration.ZERO);
+        var fresh = node.askAtOnce(List.of(placing("alice", "another").build()), Duration.ZERO);
+        node.run(Duration.ofSeconds(4));
+
+        assertThat(Collections.frequency(flood, Cluster.Undecided.OVERLOADED)).isBetween(150, 190);
+        assertThat(fresh).singleElement().isInstanceOf(Cluster.Answered.class);
+        assertThat(node.heldBytes()).isZero();
+    }
+
+    @Test
     void aStepOfTheListOfWaitsReadsFewLargeOrders() {
         IntStream.range(0, 20).forEach(i -> placeWaiting("k" + i));
 

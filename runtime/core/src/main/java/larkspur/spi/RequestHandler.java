@@ -59,6 +59,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
         return reply.getSerializedSize();
     }
 
+    /** Whether a sheddable request turned out to bring no new work. Its reply can then be far larger than the request. */
+    default boolean answersARepeat(R reply) {
+        return false;
+    }
+
     /** When time alone may change a reply that is held back. Its request is then answered anew. */
     default long nanosUntilChange(R reply) {
         return Long.MAX_VALUE;

@@ -162,6 +162,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private final int bucket;
         /** Whether its reply has yet to be charged. New work is not, since its reply is no larger than its request. */
         private boolean owesForReply;
+        /** After its first answer, new work looks like a repeat of itself, and must no longer be turned away. */
+        private boolean wasAnswered;
 
         private Loop.@Nullable Timer timer;
         private int heldBytes;
@@ -299,13 +301,15 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         /** Small replies are bounded by the requests for them, which were charged where they came in. */
         private boolean holdReply(R reply) {
-            int bytes = owesForReply ? service.sizeOf(reply) : 0;
+            boolean isRepeat = !wasAnswered && service.isSheddable(request) && service.answersARepeat(reply);
+            wasAnswered = true;
+            int bytes = owesForReply || isRepeat ? service.sizeOf(reply) : 0;
             if (bytes <= ReadRate.SMALL_BYTES) {
                 return true;
             }
             // A follow-up does not pay again.
             owesForReply = false;
-            return rate.charge(holder(), bytes) && hold(bytes);
+            return (!isRepeat || rate.allows(holder())) && rate.charge(holder(), bytes) && hold(bytes);
         }
 
         private boolean hold(int bytes) {
