@@ -21,3 +21,6 @@ The list's rows are corrected when a refund changes, because an archived order i
 The second mug and the early retry leave the same records, apart from the time at which the node heard of the failure, and that says nothing of the shop's intent. So no rule over these records gets both right. Now a debt falls only where the order has no room for both refunds, in a line's units or in its total. Otherwise it stays, as an upper bound. The order's page and the refund's dialog then name the later refunds, say that Larkspur can't tell, and offer no **Try again…**. The new cases are in `OwedRefundsTest`, and in `decisions.test.js` as "failed refunds are not offered again". The tests that required a refund without lines to lower a debt now require that it does not.
 
 **What is left.** A retry without lines, or of some of a line's units, leaves the failed refund listed while the order has room for both (`OwedRefundsTest.aRetryWithoutLinesLeavesNothingOwed` is expected to fail). Only a field that names the failed refund can mend that. A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.
+
+**Beside release 0.6.0.** A model tester found that a failed refund left the list for good if a later refund took its room, and then failed under a leader of 0.6.0, which does not put a row back.
+A row is now deleted only once none of its order's refunds is open. Until then the page leaves it out. `owed_refund_leaves_the_list.py` in `experiments/finds/0.7.0/state` failed before and passes now. It needs the real 0.6.0, and has no test in the suite.

@@ -58,7 +58,10 @@ public final class UnpaidRefunds {
                 add(Tables.WAITING_REFUNDS, order, refund, refund.getAmount());
             } else if (hasFailed(refund)) {
                 if (!owed.containsKey(id)) {
-                    Tables.FAILED_REFUNDS.delete(tx, keyOf(order, refund));
+                    // An open refund may yet fail under a leader of release 0.6.0, which would not put the row back.
+                    if (after.stream().noneMatch(RefundLists::isOpen)) {
+                        Tables.FAILED_REFUNDS.delete(tx, keyOf(order, refund));
+                    }
                 } else if (!owed.get(id).equals(owedBefore.get(id))) {
                     add(Tables.FAILED_REFUNDS, order, refund, owed.get(id));
                 }
