@@ -16,3 +16,5 @@ A step of the list of waits ends after 256 KiB of baskets, and a list that is re
 A repeat's request has not paid for what the order has since become, so its answer is now charged like a change's. Only a request's first answer can count as a repeat: a refusal after the order was made would deny it. The test is `aFloodOfRepeatsIsRefusedLikeOneOfReads`.
 
 **Cost.** A node answers about 130 changes of the largest orders a second, and 16 of one customer's. Orders of under 4 KiB are not counted.
+
+In one run of the tester's crowd of repeats after the fix, all nodes lived and the customer got 4 MB a second, but 2 of 45 orders of other customers still got 503.
