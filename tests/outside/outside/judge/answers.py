@@ -300,7 +300,13 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
             known = known or (answer == (503, "order_unknown") and _could_be_its_own(call))
+            known = known and (call.code != "address_not_kept" or _may_have_lost_its_address(evidence, call))
             verdicts.expect("D33", known, "an answer that this request should not get", call)
+
+
+def _may_have_lost_its_address(evidence: Evidence, call: Call) -> bool:
+    erased = any(other.customer == call.customer and other.start < call.end for other in evidence.calls["erase"])
+    return erased or any(restore.restored_at < call.end for restore in evidence.record.restores)
 
 
 def _could_be_its_own(call: Call) -> bool:

@@ -42,23 +42,36 @@ enum Bugs implements Plant {
     NO_START_GATE(Promise.P1, Fault.LAST_COPY_AWAY) {
         @Override
         public Network network(int node, Network network, Loop loop) {
-            // The true answers would still make a start that has not passed its check give way to the last copy.
-            return new GatelessNetwork(
-                    new Tap(network, (_, _, message) -> {
+            return new GatelessNetwork(control().network(node, network, loop), loop);
+        }
+
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return control().providerClient(client, loop);
+        }
+
+        @Override
+        Plant control() {
+            return new Plant() {
+                // The true answers would still make a start that has not passed its check give way to the last copy.
+                @Override
+                public Network network(int node, Network network, Loop loop) {
+                    return new Tap(network, (_, _, message) -> {
                         if (message instanceof Envelope envelope && envelope.hasAnswer()) {
                             Envelope.Builder blank = envelope.toBuilder();
                             blank.getAnswerBuilder().clearCheckedEnd();
                             return blank.build();
                         }
                         return message;
-                    }),
-                    loop);
-        }
+                    });
+                }
 
-        // The fence would notice nearly every such loss, and close the shard before an order was missed.
-        @Override
-        public HttpClient providerClient(HttpClient client, Loop loop) {
-            return RecoveryBugs.FENCE_THAT_IGNORES_LATER_CALLS.providerClient(client, loop);
+                // The fence would notice nearly every such loss, and close the shard before an order was missed.
+                @Override
+                public HttpClient providerClient(HttpClient client, Loop loop) {
+                    return RecoveryBugs.FENCE_THAT_IGNORES_LATER_CALLS.providerClient(client, loop);
+                }
+            };
         }
 
         // On an empty disk the hold would wait for the same peers.
@@ -168,6 +181,11 @@ enum Bugs implements Plant {
     Bugs(Promise breaks, Fault... exposedBy) {
         this.breaks = breaks;
         this.exposedBy = List.of(exposedBy);
+    }
+
+    /** What is planted besides the bug, so that it shows. The seed that catches the bug must pass with this alone. */
+    Plant control() {
+        return Plant.NONE;
     }
 
     private record LazyDisk(Disk disk, Loop loop) implements Disk {

@@ -23,7 +23,7 @@ class PlantedBugsTest {
 
         assertThat(caught.report())
                 .contains("Seed " + caught.seed() + " FAILED", bug.breaks.title, "the storm ends", " shows version ");
-        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE, unguarded(Run::weather)));
+        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), bug.control(), unguarded(Run::weather)));
     }
 
     @ParameterizedTest

@@ -240,8 +240,11 @@ final class Topic implements Plant {
             case "confirmed " ->
                 RESERVED + WAITS + " order_confirmed( payment_capture_failed)*"
                         + (order.getCharge().equals("charged") ? " payment_captured" : " payment_capture_failed");
+            // Only an order that has had a hold can be declined at its renewal.
             case "rejected payment_declined" ->
-                "(" + rejected + "|(" + AUTHORIZED + "|" + RESERVED + ")" + rejected + released + ")";
+                wasAuthorized(order)
+                        ? "(" + rejected + "|(" + AUTHORIZED + "|" + RESERVED + ")" + rejected + released + ")"
+                        : rejected;
             case "rejected out_of_stock" -> wasAuthorized(order) ? AUTHORIZED + rejected + released : rejected;
             case "rejected undeliverable" -> RESERVED + rejected + released;
             case "cancelled ", "cancelled wait_timed_out" ->
