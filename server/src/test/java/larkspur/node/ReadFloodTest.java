@@ -86,8 +86,8 @@ class ReadFloodTest {
     void aFloodOfRepeatsIsRefusedLikeOneOfReads() {
         place("alice", "k");
 
-        var flood = node.askAtOnce(
-                Collections.nCopies(200, placing("alice", "k").build()), Duration.ZERO);
+        var flood =
+                node.askAtOnce(Collections.nCopies(200, placing("alice", "k").build()), Duration.ZERO);
         var fresh = node.askAtOnce(List.of(placing("alice", "another").build()), Duration.ZERO);
         node.run(Duration.ofSeconds(4));
 
