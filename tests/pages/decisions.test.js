@@ -70,8 +70,9 @@ for (const [name, device] of Object.entries(WINDOWS)) {
       ["Confirm payment", ["Yes, approve it", "No, refuse it"]],
       ["Use another card", ["One that is declined", "One that works"]],
     ]) {
-      const sent = watchChanges(shop);
+      // The second opener appears only once the first answer has been sent, so that request is not counted.
       await button(list, opener).hover();
+      const sent = watchChanges(shop);
       await atOnce(shop, async () => {
         await button(list, opener).evaluate((element) => [element.click(), element.click()]);
         for (const answer of answers) {
