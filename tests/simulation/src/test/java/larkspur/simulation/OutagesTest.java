@@ -98,12 +98,24 @@ class OutagesTest {
         });
     }
 
-    /** Payment returns at 120 s, with room for three calls for each new order, of which the sale needs almost two. */
+    /** The share varies by a tenth from seed to seed, so the middle one of three is judged. */
     @Test
     void aFragileProviderIsKeptFullAndStanding() {
+        List<Double> shares = new ArrayList<>();
+        for (long seed = 1; seed <= 3; seed++) {
+            drainAtAFragileProvider(seed, shares);
+        }
+
+        assertThat(shares.stream().sorted().toList().get(1))
+                .as("spare capacity used, of %s", shares)
+                .isGreaterThan(0.9);
+    }
+
+    /** Payment returns at 120 s, with room for three calls for each new order, of which the sale needs almost two. */
+    private void drainAtAFragileProvider(long seed, List<Double> sharesOfSpareCapacity) {
         int rate = 40;
         int capacity = 3 * rate;
-        Sale.run(3, rate, sale -> {
+        Sale.run(seed, 3, rate, sale -> {
             sale.follow("fragile-return", 300);
             sale.idle(25);
             int second = 130;
@@ -121,9 +133,7 @@ class OutagesTest {
                     130,
                     second,
                     call -> !call.result().equals("throttled"));
-            assertThat((served / (second - 130.0) - 2 * rate) / (capacity - 2 * rate))
-                    .as("spare capacity used")
-                    .isGreaterThan(0.9);
+            sharesOfSpareCapacity.add((served / (second - 130.0) - 2 * rate) / (capacity - 2 * rate));
         });
     }
 

@@ -50,6 +50,10 @@ final class Sale {
 
     /** Runs the script on three nodes with the default limits, and then has every promise judged. */
     static void run(int shards, int rate, Consumer<Sale> script) {
+        run(1, shards, rate, script);
+    }
+
+    static void run(long seed, int shards, int rate, Consumer<Sale> script) {
         Plan plan = Plan.scripted(
                 List.of("", "", ""),
                 shards,
@@ -58,7 +62,7 @@ final class Sale {
                 Duration.ofSeconds(10),
                 Limits.PRODUCTION,
                 CUSTOMERS);
-        SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
+        SeedsTest.assertPassed(Run.of(seed, plan, Plant.NONE, world -> {
             world.simulation.runUntil(
                     () -> world.fleet.leaders().leftIn(Leaders.UNDER_WAY).isEmpty()
                             && plan.founders().stream()
