@@ -236,6 +236,10 @@ class Cluster:
         backlog = json.loads(text)["backlog"]
         return None if backlog["unanswered_shards"] else backlog["moving"]
 
+    def terms_begun(self) -> int:
+        """How often a node has begun to lead a shard, after an election or a hand-over."""
+        return sum((self.folder / f"node-{node}.log").read_text().count("Leading orders-") for node in self.all)
+
     def busy_seconds(self) -> list[float]:
         """How long each node's core has been busy, and last the mean of the load's cores."""
         ticks = {

@@ -5,8 +5,10 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
+import crowds
 from cluster import Cluster
 
 
@@ -33,8 +35,10 @@ def parse(timeline: str) -> list[Event]:
 
 
 class Stage:
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
+    def __init__(self, cluster: Cluster, began: int) -> None:
+        self.cluster, self.began = cluster, began
+        self.orders: Future[list[dict[str, str]]] | None = None
+        self.crowds: list[crowds.Crowd] = []
         self.hogs: list[subprocess.Popen[bytes]] = []
         self.stolen_percent = 0
         for node in cluster.all:
@@ -42,6 +46,16 @@ class Stage:
 
     def rate(self, _: str) -> None:
         """R: the load offers R orders a second."""
+
+    def gather(self, _: str) -> None:
+        """The sale's first orders are fetched, for the crowds to ask about."""
+        self.orders = ThreadPoolExecutor(1).submit(crowds.first_orders, self.cluster, self.began)
+
+    def crowd(self, words: str) -> None:
+        """ROUTE,R,S[,h1]: R more requests a second for S seconds, whatever the answers. It follows `gather`, and crowds.py has the routes."""
+        if not self.orders:
+            raise OSError("a crowd needs an earlier event `gather`")
+        self.crowds.append(crowds.Crowd(self.cluster, self.orders.result(), words, round(time.time() - self.began)))
 
     def kill(self, nodes: str) -> None:
         """N,N: these nodes are killed."""

@@ -8,7 +8,7 @@ from events import Event
 
 LIMIT_MS = 50
 
-HEADING = "event taken low unplaced doubt p99 worst max read late calm full backlog cpu"
+HEADING = "event taken low unplaced doubt p99 worst max read late calm full backlog cpu moves"
 LEGEND = """\
   taken     orders accepted a second
   low       the fewest orders settled a second in any 2 s, from the span's fourth second on
@@ -22,12 +22,15 @@ LEGEND = """\
   calm      the seconds until the last of those had ended
   full      the same for the last one in which an order was not accepted
   backlog   the orders that were not final at the span's end, and the seconds in which a backlog had drained
-  cpu       the percent of the time for which each node's core was busy, and last the load's cores"""
+  cpu       the percent of the time for which each node's core was busy, and last the load's cores
+  moves     how often a shard got a new leader
+A crowd has a line of its own, with the answers that it got a second, the fewest in any 5 s, and the count of each status."""
 
 Row = dict[str, float]
 
 
-def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dict[int, list[float]] | None = None) -> list[str]:
+def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dict[int, list[float]] | None = None,
+          terms: dict[int, int] | None = None) -> list[str]:
     with series.open() as file:
         rows = [{column: float(value or 0) for column, value in row.items()} for row in csv.DictReader(file)]
     return [
@@ -37,6 +40,7 @@ def lines(series: Path, events: list[Event], backlogs: dict[int, int], busy: dic
             describe_backlog({second - start: backlog for second, backlog in backlogs.items() if start <= second <= end},
                              rows[start]["offered"]),
             "/".join(f"{100 * (after - before) / (end - start):.0f}" for before, after in zip(busy[start], busy[end], strict=True)) if busy else "?",
+            str(terms[end] - terms[start]) if terms else "?",
         ])
         for start, end in itertools.pairwise(sorted({event.second for event in events}))
         if all(event.second <= start for event in events if event.what == "warm")

@@ -19,6 +19,15 @@ class Scenario:
     simulators_ready_at_once: bool = False
 
 
+def crowd_of(route: str, rate: int, protocol: str = "h2") -> Scenario:
+    """The hogs halve the capacity, so that the crowd and the load need fewer cores than the nodes have."""
+    return Scenario(
+        f"Beside a sale on half cores, {rate:,} more requests a second ask for `{route}` over {protocol}, whatever they are told.",
+        "0:rate=1000 8:gather 14:rate=2500 19:rate=4500 32:rate=3000 34:hog=0,1,2 38:warm "
+        f"43:crowd={route},{rate},25,{protocol} 68:mark 78:end",
+    )
+
+
 # A fault also hits the orders of the second before it. A mark keeps those out of the span that is judged.
 SCENARIOS = {
     "outage": Scenario("Payment is down for 90 s.", RAMP + "25:payment=down 115:payment=up 205:end"),
@@ -51,6 +60,11 @@ SCENARIOS = {
         nodes=1,
         reads_per_order=30,
     ),
+    "reads": crowd_of("read", 150_000),
+    "lists": crowd_of("list", 100_000),
+    "replays": crowd_of("replay", 100_000),
+    "passes": crowd_of("pass", 100_000),
+    "reads-h1": crowd_of("read", 100_000, "h1"),
     "nginx": Scenario(
         "The load goes through nginx, with TLS and no routing map, and all nodes stall for a second.",
         "0:rate=300 5:rate=1000 10:rate=3000 20:warm 28:mark 30:freeze=0,1,2 31:thaw=0,1,2 45:end",
