@@ -41,6 +41,7 @@ def sale(cluster: Cluster, rate: int, seconds: int) -> Figures:
     return {
         "cpu_us": spent["all", "micros"] // result["accepted"],
         "loop_us": spent["loop", "micros"] // result["accepted"],
+        "readers_us": spent["reads", "micros"] // result["accepted"],
         "p99_ms": {kind: result["latency"][kind]["p99_ms"] for kind in ("accept", "read", "list")},
         "not_accepted": result["offered"] - result["accepted"],
         "index_mib": int(max(cluster.metric("larkspur_index_cache_bytes"))) // MIB,
@@ -73,6 +74,12 @@ def cold(cluster: Cluster, spent: Counter[tuple[str, str]]) -> Iterator[None]:
         done.set()
         evictor.join()
     spent.update(cluster.usage() - before)
+
+
+def uncached_sale(cluster: Cluster, rate: int, seconds: int) -> Figures:
+    """A sale during which no file stays cached, so that a small store is as cold as a full one."""
+    with cold(cluster, Counter()):
+        return sale(cluster, rate, seconds)
 
 
 def reads(cluster: Cluster, rate: int, seconds: int) -> Figures:
@@ -287,6 +294,7 @@ ALL: dict[str, Callable[[Cluster, int, int], Figures]] = {
         start,
         sale,
         cold_sale,
+        uncached_sale,
         reads,
         export,
         away,

@@ -53,6 +53,9 @@ public interface Disk {
             return true;
         }
 
+        /** Has the disk begin to read these bytes, and does not wait for them. Only for a file that no longer changes. */
+        default void prefetch(long offset, int length) {}
+
         /** Writes all that remains of the buffer. Until the next sync, a loss of power may keep any part of it. */
         void write(long offset, ByteBuffer bytes);
 

@@ -224,7 +224,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         private final Path path;
         private final FileChannel channel;
 
-        /** Only for asking the kernel which pages it has. Reading through it would turn a disk's error into a crash. */
+        /** Only for asking the kernel which pages it has, and for more. Reading through it would turn a disk's error into a crash. */
         private volatile @Nullable Mapping mapping;
 
         private record Mapping(java.lang.foreign.Arena lifetime, MemorySegment pages) {}
@@ -235,8 +235,29 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
 
         @Override
-        @SuppressWarnings("MustBeClosedChecker") // The mapping is closed with the file.
         public boolean isCached(long offset, int length) {
+            MemorySegment pages = pages();
+            // A file that has been cut short must be read, which reports the damage.
+            return offset + length > pages.byteSize()
+                    || pages.asSlice(offset, length).isLoaded();
+        }
+
+        @Override
+        public void prefetch(long offset, int length) {
+            MemorySegment pages = pages();
+            calls.attempt("read", path, () -> {
+                PageCache.prefetch(pages, offset, length);
+                return this;
+            });
+        }
+
+        private MemorySegment pages() {
+            Mapping mapped = mapping;
+            return (mapped == null ? map() : mapped).pages;
+        }
+
+        @SuppressWarnings("MustBeClosedChecker") // The mapping is closed with the file.
+        private synchronized Mapping map() {
             Mapping mapped = mapping;
             if (mapped == null) {
                 var lifetime = java.lang.foreign.Arena.ofShared();
@@ -248,9 +269,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                                 () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), lifetime)));
                 mapping = mapped;
             }
-            // A file that has been cut short must be read, which reports the damage.
-            return offset + length > mapped.pages.byteSize()
-                    || mapped.pages.asSlice(offset, length).isLoaded();
+            return mapped;
         }
 
         @Override

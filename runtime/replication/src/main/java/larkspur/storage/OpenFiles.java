@@ -108,6 +108,16 @@ final class OpenFiles {
             }
         }
 
+        @Override
+        public void prefetch(long offset, int length) {
+            Disk.File file = pin();
+            try {
+                file.prefetch(offset, length);
+            } finally {
+                unpin();
+            }
+        }
+
         private synchronized Disk.@Nullable File pinIfOpen() {
             if (open != null) {
                 readers++;

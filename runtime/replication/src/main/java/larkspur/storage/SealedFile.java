@@ -101,6 +101,10 @@ final class SealedFile {
         return openNow();
     }
 
+    boolean isOpen() {
+        return opened != null;
+    }
+
     /** Opens it and runs some reads, only to fill the caches. Any thread may call this at any time. */
     synchronized void fetch(Consumer<SortedFile> reads) {
         try {

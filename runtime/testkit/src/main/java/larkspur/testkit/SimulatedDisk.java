@@ -46,6 +46,7 @@ public final class SimulatedDisk implements Disk {
     private boolean hasRoomForNames = true;
     private boolean mayHaltWhenFull;
     private long readBytes;
+    private int waits;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -147,6 +148,16 @@ public final class SimulatedDisk implements Disk {
 
     public long readBytes() {
         return readBytes;
+    }
+
+    /** Empties the page cache, which here holds only whole files. */
+    public void evict() {
+        files.values().forEach(file -> file.evicted = true);
+    }
+
+    /** How often a read has waited for an evicted file. All that had been prefetched arrive with it. */
+    public int waits() {
+        return waits;
     }
 
     public long usedBytes() {
@@ -273,6 +284,8 @@ public final class SimulatedDisk implements Disk {
         private boolean owesSync;
         private long unreadableAt = -1;
         private boolean whollyUnreadable;
+        private boolean evicted;
+        private boolean prefetched;
 
         MemoryFile(byte[] content) {
             synced = content.clone();
@@ -291,8 +304,26 @@ public final class SimulatedDisk implements Disk {
                     || (unreadableAt >= offset && unreadableAt < offset + length)) {
                 throw new Corruption("Could not read a file");
             }
+            if (evicted) {
+                waits++;
+                prefetched = true;
+                for (MemoryFile file : files.values()) {
+                    file.evicted &= !file.prefetched;
+                    file.prefetched = false;
+                }
+            }
             readBytes += length;
             return Arrays.copyOfRange(cached, (int) offset, (int) offset + length);
+        }
+
+        @Override
+        public boolean isCached(long offset, int length) {
+            return !evicted;
+        }
+
+        @Override
+        public void prefetch(long offset, int length) {
+            prefetched = evicted;
         }
 
         @Override

@@ -258,6 +258,24 @@ class SealedFilesTest {
     }
 
     @Test
+    void aPageWaitsForTheDiskOnceForAllItsRuns() {
+        try (DiaryStore store = new DiaryStore(disk)) {
+            IntStream.range(0, 12).forEach(_ -> store.live(random, 3, Cut.GATHER));
+            // This opens the files, and leaves no block of a list in memory.
+            store.expected.keySet().forEach(store.draft::get);
+            disk.evict();
+            store.rows.database().allowWaiting(false);
+
+            assertThatThrownBy(() -> store.scan(Diary.writer(4), Diary.afterWriter(4), 21))
+                    .isInstanceOfSatisfying(NotCached.class, NotCached::fetch);
+
+            assertThat(store.scan(Diary.writer(4), Diary.afterWriter(4), 21)).hasSize(21);
+            assertThat(disk.waits()).isOne();
+            store.rows.database().allowWaiting(true);
+        }
+    }
+
+    @Test
     void aMissingFileIsNamedAtTheStart() {
         aged(2).close();
         String name = sealedNames(disk).get(3);
