@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import larkspur.platform.Descriptors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class IndexCache {
     private int hand;
 
     /** A paged index reads through its file, so whoever opens a sealed file needs both. */
-    final OpenFiles sealedFiles = new OpenFiles(OpenFiles.USUAL_COUNT);
+    final OpenFiles sealedFiles = new OpenFiles(Descriptors.forSealedFiles());
 
     final RecentBlocks recentBlocks = new RecentBlocks();
 

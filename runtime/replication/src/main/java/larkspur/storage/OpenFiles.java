@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * algorithm, and is opened again by its next read. Its index stays, so that costs two system calls. Any thread may read.
  */
 final class OpenFiles {
-    /** A quarter of the mappings that Linux allows a process by default. Two led shards have about 2,500 files for a week. */
-    static final int USUAL_COUNT = 16_384;
-
     private final int mostOpen;
 
     /** Guarded by itself. It may have files that have been closed for good since. */

@@ -57,7 +57,6 @@ class SealedFileLimitsTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail(value = "The count of open files ignores the process's limit", withExceptions = KnownFailure.class)
     void moreSealedFilesAreReadThanTheProcessMayOpen(@TempDir Path folder) throws IOException, InterruptedException {
         try (FileDisk disk = new FileDisk(folder);
                 Database database = open(disk, 1, false)) {
@@ -65,9 +64,7 @@ class SealedFileLimitsTest {
             seal(rows, new Draft(rows), DESCRIPTORS, 10);
         }
 
-        readAll(folder, 2 * DESCRIPTORS).requireSuccess();
-
-        KnownFailure.of(readAll(folder, DESCRIPTORS)::requireSuccess);
+        readAll(folder, DESCRIPTORS).requireSuccess();
     }
 
     private record Ending(int exitCode, String output) {

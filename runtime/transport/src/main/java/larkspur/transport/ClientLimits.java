@@ -1,5 +1,7 @@
 package larkspur.transport;
 
+import larkspur.platform.Descriptors;
+
 /**
  * What one client may use.
  *

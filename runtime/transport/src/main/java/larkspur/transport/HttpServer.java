@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import larkspur.platform.Descriptors;
 import larkspur.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,10 +1,10 @@
-package larkspur.transport;
+package larkspur.platform;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Shares out the process's file descriptors, so that neither callers nor providers can take those that it needs for itself. */
-final class Descriptors {
+/** Shares out the process's file descriptors, so that neither callers, providers nor sealed files can take those that it needs for itself. */
+public final class Descriptors {
     private static final int MOST_CALLERS = 20_000;
     /** Up to 4,096 connections to providers, and as many again for files and other nodes. */
     private static final int KEPT = 8192;
@@ -16,13 +16,25 @@ final class Descriptors {
     /** With two providers and the callers' quarter, that leaves over 40% of a low limit for files and other nodes. */
     private static final int PARTS_FOR_A_PROVIDER = 6;
 
+    /** Each also takes a mapping, and this is a quarter of those that Linux allows. Two led shards have about 2,500 files for a week. */
+    private static final int MOST_SEALED_FILES = 16_384;
+
     private Descriptors() {}
 
-    static int forCallers() {
+    public static int forSealedFiles() {
+        return forSealedFiles(limit());
+    }
+
+    /** Half of what callers and both providers leave. The rest is for the log, the other files and the other nodes. */
+    static int forSealedFiles(long limit) {
+        return (int) Math.min(MOST_SEALED_FILES, (limit - forCallers(limit) - 2L * forProvider(limit)) / 2);
+    }
+
+    public static int forCallers() {
         return forCallers(limit());
     }
 
-    static int forProvider() {
+    public static int forProvider() {
         return forProvider(limit());
     }
 

@@ -1,4 +1,4 @@
-package larkspur.transport;
+package larkspur.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,13 @@ class DescriptorsTest {
         assertThat(Descriptors.forCallers(1024)).isEqualTo(256);
         assertThat(Descriptors.forCallers(16_384)).isEqualTo(8192);
         assertThat(Descriptors.forCallers(1 << 20)).isEqualTo(20_000);
+    }
+
+    @Test
+    void sealedFilesGetHalfOfWhatIsLeft() {
+        assertThat(Descriptors.forSealedFiles(1024)).isEqualTo(214);
+        assertThat(Descriptors.forSealedFiles(16_384)).isEqualTo(2048);
+        assertThat(Descriptors.forSealedFiles(1 << 20)).isEqualTo(16_384);
     }
 
     @Test
