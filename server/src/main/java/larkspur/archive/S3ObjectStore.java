@@ -7,7 +7,11 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
@@ -20,6 +24,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -38,6 +43,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of an S3-compatible store. The client is told everything, so it talks to nothing but the endpoint. */
 public final class S3ObjectStore implements ObjectStore {
+    private static final Duration LONGEST_CONNECT = Duration.ofMillis(3100);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
 
     /** A socket's timeout doesn't cover writing, so a store that stopped reading would hold up archiving for ever. */
@@ -51,6 +57,15 @@ public final class S3ObjectStore implements ObjectStore {
     private static final String UPLOAD = ".upload";
 
     private static final int LONGEST_UPLOAD_ID = 4096;
+
+    /** More than a node's threads can use, so that a bucket that hangs holds up no call to another. */
+    private static final int MOST_CONNECTIONS = 1024;
+
+    private static final int TIMER_THREADS = 2;
+
+    // Stores are opened freely and never closed, so none has threads or connections of its own.
+    private static final ScheduledExecutorService TIMEOUTS = newTimer();
+    private static final Map<Trust, SdkHttpClient> CONNECTIONS = new ConcurrentHashMap<>();
 
     private final S3Client client;
     private final String bucket;
@@ -71,6 +86,7 @@ public final class S3ObjectStore implements ObjectStore {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(settings -> settings.defaultProfileFile(
                                 ProfileFile.aggregator().build())
+                        .scheduledExecutorService(TIMEOUTS)
                         .apiCallTimeout(LONGEST_CALL))
                 // Not every store knows Amazon's own checksums, and each file is read back anyway.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -78,12 +94,27 @@ public final class S3ObjectStore implements ObjectStore {
                 // Where a checksum is required, as for deletions, some stores take only Content-MD5.
                 .addPlugin(LegacyMd5Plugin.create())
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .socketTimeout(LONGEST_SILENCE)
-                        .tlsTrustManagersProvider(() -> new TrustManager[] {trust.manager()})
-                        .proxyConfiguration(ProxyConfiguration.builder()
-                                .useEnvironmentVariableValues(false)
-                                .build()))
+                .httpClient(CONNECTIONS.computeIfAbsent(trust, S3ObjectStore::newConnections))
+                .build();
+    }
+
+    private static ScheduledExecutorService newTimer() {
+        ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+                TIMER_THREADS,
+                Thread.ofPlatform().name("bucket-timeouts-", 0).daemon().factory());
+        timer.setRemoveOnCancelPolicy(true);
+        return timer;
+    }
+
+    private static SdkHttpClient newConnections(Trust trust) {
+        return Apache5HttpClient.builder()
+                .maxConnections(MOST_CONNECTIONS)
+                .connectionTimeout(LONGEST_CONNECT)
+                .socketTimeout(LONGEST_SILENCE)
+                .tlsTrustManagersProvider(() -> new TrustManager[] {trust.manager()})
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useEnvironmentVariableValues(false)
+                        .build())
                 .build();
     }
 

@@ -7,11 +7,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** It counts the threads of the whole JVM. */
 @Isolated
@@ -20,7 +18,6 @@ class RemountWatchTest {
 
     /** The bucket refuses each look at once, so none of them is still under way. */
     @Test
-    @ExpectedToFail(value = "Each look opens a client that is never closed", withExceptions = KnownFailure.class)
     void looksAtABucketThatIsAwayLeaveNoThreadsBehind() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
@@ -37,23 +34,17 @@ class RemountWatchTest {
                     "secret");
             Simulation simulation = new Simulation(1);
             RemountWatch watch = new RemountWatch(simulation.loop(), Runnable::run, StoreAddress::open, () -> {});
-            long before = threadsOfClients();
+            long before = Thread.getAllStackTraces().size();
 
             for (int look = 0; look < LOOKS; look++) {
                 simulation.runFor(Duration.ofMinutes(1));
                 watch.noteHang(bucket, Duration.ofMinutes(1), () -> true);
             }
 
-            long added = threadsOfClients() - before;
-            KnownFailure.of(() -> assertThat(added).isLessThan(LOOKS / 3));
+            long added = Thread.getAllStackTraces().size() - before;
+            assertThat(added).isLessThan(LOOKS / 3);
         } finally {
             server.stop(0);
         }
-    }
-
-    private static long threadsOfClients() {
-        return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().startsWith("sdk-ScheduledExecutor"))
-                .count();
     }
 }
