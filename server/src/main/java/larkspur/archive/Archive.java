@@ -147,15 +147,16 @@ public final class Archive {
     /** Calls back with why the cluster can't go over to this store, or to none, if it can't. */
     public void probe(StoreAddress address, Consumer<Optional<String>> then) {
         long nonce = random.nextLong();
+        Consumer<Optional<String>> once = StoreProbe.timed(loop, then);
         Labels.read(
                 intakes,
                 true,
                 known -> known.ifPresentOrElse(
                         label -> setup.readers().fresh().execute(() -> {
                             Optional<String> objection = objectionTo(address, label, nonce);
-                            loop.execute(() -> then.accept(objection));
+                            loop.execute(() -> once.accept(objection));
                         }),
-                        () -> then.accept(Optional.of("shard 0, which knows the cluster's archive, does not answer"))));
+                        () -> once.accept(Optional.of("shard 0, which knows the cluster's archive, does not answer"))));
     }
 
     private Optional<String> objectionTo(StoreAddress address, Label label, long nonce) {

@@ -1,16 +1,37 @@
 package larkspur.archive;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import larkspur.platform.Loop;
 
 /** Tries a store out. One that can't list or delete would take files, and never lose erased data. */
 public final class StoreProbe {
     /** Each probe has a folder of its own, since a folder that one empties would vanish under the others. */
     public static final String FOLDER = "probe-";
 
+    public static final Duration LONGEST_TRIAL = Duration.ofSeconds(20);
+
     private StoreProbe() {}
+
+    /** Takes a trial's objection on the loop, and passes on one of its own if that comes too late. A mount that hangs never answers. */
+    public static Consumer<Optional<String>> timed(Loop loop, Consumer<Optional<String>> then) {
+        AtomicBoolean answered = new AtomicBoolean();
+        Consumer<Optional<String>> once = objection -> {
+            if (!answered.getAndSet(true)) {
+                then.accept(objection);
+            }
+        };
+        loop.schedule(
+                LONGEST_TRIAL,
+                () -> once.accept(Optional.of("it has not answered in %d s".formatted(LONGEST_TRIAL.toSeconds()))));
+        return once;
+    }
 
     /** Blocks, and throws unless a file can be written, read, listed and deleted. */
     public static void check(ObjectStore store, long nonce) throws IOException {

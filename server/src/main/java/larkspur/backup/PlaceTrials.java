@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreProbe;
@@ -28,8 +27,6 @@ final class PlaceTrials {
 
     /** A node that runs says at once that it is trying. One that is silent this long tries the place when it learns of it. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(2);
-
-    private static final Duration LONGEST_TRIAL = Duration.ofSeconds(20);
 
     private final NodeContext world;
     private final Backup.Setup setup;
@@ -49,17 +46,7 @@ final class PlaceTrials {
     /** Calls back once, with why this node can't use the place, if it can't. */
     void tryHere(StoreAddress address, long nonce, Consumer<Optional<String>> then) {
         StoreWorker trial = new StoreWorker(world.loop(), setup.segments().fresh(), "The backup's place can't be used");
-        AtomicBoolean answered = new AtomicBoolean();
-        Consumer<Optional<String>> once = objection -> {
-            if (!answered.getAndSet(true)) {
-                then.accept(objection);
-            }
-        };
-        world.loop()
-                .schedule(
-                        LONGEST_TRIAL,
-                        () -> once.accept(
-                                Optional.of("it has not answered in %d s".formatted(LONGEST_TRIAL.toSeconds()))));
+        Consumer<Optional<String>> once = StoreProbe.timed(world.loop(), then);
         trial.run(
                 () -> objectionTo(address, nonce),
                 outcome -> once.accept(outcome.orElse(Optional.of("it can't be opened"))));
@@ -107,7 +94,7 @@ final class PlaceTrials {
                                 .setId(id)
                                 .setObjection(objection.orElse(""))
                                 .build());
-                world.loop().schedule(LONGEST_TRIAL, () -> answers.remove(id));
+                world.loop().schedule(StoreProbe.LONGEST_TRIAL, () -> answers.remove(id));
             });
         }
         world.network().send(from, Topic.BACKUP, Objects.requireNonNull(answers.get(id)));

@@ -25,7 +25,6 @@ class UnansweredRequestsTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
     @Test
-    @ExpectedToFail(value = "The trial of a new archive has no time limit", withExceptions = KnownFailure.class)
     void aMoveOfTheArchiveToAMountThatHangsIsRefused() {
         List<Topology.Result> answers = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
             ArchiveTest.archiveAfter(shop, Optional.of(Duration.ofDays(7)));
@@ -42,8 +41,7 @@ class UnansweredRequestsTest {
             return results;
         });
 
-        KnownFailure.of(() -> assertThat(answers).hasSize(1));
-        assertThat(answers).first().isInstanceOf(Topology.Refused.class);
+        assertThat(answers).singleElement().isInstanceOf(Topology.Refused.class);
     }
 
     @Test
