@@ -128,7 +128,7 @@ final class SearchEndpoints {
             ask(search, call::fail, reply -> {
                 for (Order order : reply.getOrders().getOrdersList()) {
                     orders.addOrders(order);
-                    bytes += order.getBasket().size();
+                    bytes += order.getSerializedSize();
                 }
                 ByteString next = reply.getSearchedTo();
                 if (hasCoveredAll(search, reply)) {

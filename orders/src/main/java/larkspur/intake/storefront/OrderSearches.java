@@ -37,6 +37,9 @@ public final class OrderSearches {
     /** A step runs between two customers' requests, and so many rows take a millisecond or two. */
     private static final int MOST_ROWS = 2048;
 
+    /** More than so many ordinary orders have. */
+    private static final int MOST_BYTES = 2 << 20;
+
     private OrderSearches() {}
 
     public static Reply.Builder step(Transaction tx, OrderSearch search) {
@@ -46,9 +49,13 @@ public final class OrderSearches {
         List<StoredOrder> found = new ArrayList<>();
         List<ByteString> passedOver = new ArrayList<>();
         PageRoom room = new PageRoom(search.getLimit());
-        int[] rows = {0};
+        var work = new Object() {
+            int rows;
+            int bytes;
+        };
         BiPredicate<ByteString, ByteString> visitor = (key, row) -> {
-            boolean goesOn = ++rows[0] <= MOST_ROWS;
+            boolean goesOn = ++work.rows <= MOST_ROWS && work.bytes <= MOST_BYTES;
+            work.bytes += row.size();
             if (goesOn && mayMatch(search, new OrderRef(key).stamp())) {
                 StoredOrder order = StoredOrder.scanned(tx, key, row);
                 if (isInTime(search, key, order.state().stampAheadMillis)
