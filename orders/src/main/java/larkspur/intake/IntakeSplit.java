@@ -3,17 +3,17 @@ package larkspur.intake;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.Loans;
 import larkspur.intake.backlog.ResumedAges;
 import larkspur.intake.backlog.UnreadAtSplit;
+import larkspur.intake.feed.FeedDivider;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.keys.KeyEpochs;
 import larkspur.intake.keys.RefusalFence;
@@ -27,27 +27,73 @@ import larkspur.intake.recovery.UndecidedOrders;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.spi.Bytes;
+import larkspur.spi.Divider;
 import larkspur.spi.Half;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.Rows;
 import larkspur.spi.Transaction;
 import larkspur.spi.v1.StoredRecovery;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Divides intake's rows between the halves of a split. Finished orders and their keys go by range, unread. Open work is read in one transaction,
- * so a split waits until there is little. The archive's slices stay whole in both halves, each of which looks up only its own keys.
+ * Divides intake's rows between the halves of a split. Finished orders and their keys go by range, unread. Open work is read while the shard serves
+ * nobody, so a split waits until there is little. The archive's slices stay whole in both halves, each of which looks up only its own keys.
  */
-final class IntakeSplit {
+final class IntakeSplit implements Divider {
     /** Of each kind. Dividing so many takes a few hundredths of a second. */
     private static final int MOST_ROWS_READ = 10_000;
 
-    private IntakeSplit() {}
+    private final Rows rows;
+    private final Half half;
+    private final Backlogs backlogs;
+    private final FeedDivider feed;
+
+    /**
+     * The child's orders that may be open, with nothing for one that can't be read. An order that is not finished has a call or an event
+     * outstanding, a dead letter, or a check that it waits for.
+     */
+    private final Map<ByteString, Optional<Tally>> tallies = new LinkedHashMap<>();
+
+    /** Null once all have been read. */
+    private @Nullable ByteString nextLetter = ByteString.EMPTY;
+
+    private int bytesRead;
+
+    IntakeSplit(Rows rows, Half half, Backlogs backlogs) {
+        this.rows = rows;
+        this.half = half;
+        this.backlogs = backlogs;
+        this.feed = new FeedDivider(rows, half);
+    }
 
     /** One that can't be read may be. */
-    static boolean isOpen(Rows rows, ByteString order) {
-        return StoredOrder.tallyOfRow(rows, order)
-                .map(tally -> tally != Tally.FINISHED)
-                .orElse(true);
+    @Override
+    public boolean countsAsOpen(ByteString order) {
+        Optional<Tally> tally = read(order);
+        boolean isOpen = !tally.equals(Optional.of(Tally.FINISHED));
+        if (isOpen) {
+            tallies.put(order, tally);
+        }
+        return isOpen;
+    }
+
+    @Override
+    public OptionalInt readAhead() {
+        if (nextLetter == null) {
+            return feed.readAhead();
+        }
+        Optional<DeadLetters.Filed> letter = DeadLetters.first(rows, nextLetter);
+        nextLetter = letter.map(filed -> Bytes.next(filed.key())).orElse(null);
+        bytesRead = 0;
+        letter.map(filed -> filed.order().key())
+                .filter(half::goesToChild)
+                .ifPresent(order -> tallies.computeIfAbsent(order, this::read));
+        return OptionalInt.of(bytesRead);
+    }
+
+    private Optional<Tally> read(ByteString order) {
+        return StoredOrder.tallyOfRow(rows, order, bytes -> bytesRead = bytes);
     }
 
     static Optional<String> waitsFor(Transaction tx, Backlogs backlogs) {
@@ -71,17 +117,13 @@ final class IntakeSplit {
         return Optional.of("its bulk jobs to end").filter(_ -> BulkJobs.isAnyAtWork(tx));
     }
 
-    static void divide(Transaction tx, Half half, Set<ByteString> openInChild, Backlogs backlogs) {
-        // An order that is not finished has a call or an event outstanding, a dead letter, or a check that it waits
-        // for.
-        Set<ByteString> open = new LinkedHashSet<>(openInChild);
-        open.addAll(DeadLetters.divide(tx, half));
+    @Override
+    public void divide(Transaction tx) {
+        DeadLetters.divide(tx, half);
         Map<OrderRef, Tally> childs = new LinkedHashMap<>();
         List<ByteString> unread = new ArrayList<>();
-        open.stream()
-                .filter(half::goesToChild)
-                .forEach(key -> StoredOrder.tallyOfRow(tx, key)
-                        .ifPresentOrElse(tally -> childs.put(new OrderRef(key), tally), () -> unread.add(key)));
+        tallies.forEach((key, read) ->
+                read.ifPresentOrElse(tally -> childs.put(new OrderRef(key), tally), () -> unread.add(key)));
         backlogs.divide(tx, half, childs);
         unread.forEach(key -> UnreadAtSplit.keep(tx, half, key));
 
@@ -103,7 +145,7 @@ final class IntakeSplit {
         ResumedAges.divide(tx, half);
         KeyEpochs.divide(tx, half);
         RefusedKeys.divide(tx, half);
-        FeedOutbox.divide(tx, half);
+        feed.divide(tx);
         BulkJobs.divide(tx, half);
         if (half.isChild()) {
             RefusalFence.leapAhead(tx);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
+import larkspur.intake.feed.FeedDivider;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.feed.Sequences;
@@ -96,9 +99,9 @@ class FeedOutboxTest {
     void aHalfCountsOnlyItsOwnEventsAsWaiting() {
         keepEventsOfBuckets(0x0000, 0x8000, 0x4000, 0x8000, 0x0000, 0x4000);
 
-        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0), false));
+        divide(new Half(ShardRange.ofNew(1, 0), false));
         assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(4);
-        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0).lowerHalf(), false));
+        divide(new Half(ShardRange.ofNew(1, 0).lowerHalf(), false));
         assertThat(FeedOutbox.backlog(bench.intake).getEvents()).isEqualTo(2);
 
         FeedOutbox.read(
@@ -114,7 +117,7 @@ class FeedOutboxTest {
     @Test
     void blanksThatAnEarlierReleaseHasPassedHideNoLaterEvent() {
         keepEventsOfBuckets(0x8000, 0x8000);
-        FeedOutbox.divide(bench.intake, new Half(ShardRange.ofNew(1, 0), false));
+        divide(new Half(ShardRange.ofNew(1, 0), false));
         Tables.FEED_BOUNDS.set(
                 bench.intake,
                 Tables.FEED_BOUNDS.get(bench.intake).toBuilder().setGone(2).build());
@@ -156,5 +159,11 @@ class FeedOutboxTest {
                         .setSequence(kind + 1)
                         .build())
                 .toList();
+    }
+
+    private void divide(Half half) {
+        FeedDivider divider = new FeedDivider(bench.intake, half);
+        Stream.generate(divider::readAhead).takeWhile(OptionalInt::isPresent).forEach(_ -> {});
+        divider.divide(bench.intake);
     }
 }

@@ -1,10 +1,6 @@
 package larkspur.intake.feed;
 
-import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedBacklog;
@@ -14,7 +10,6 @@ import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.spi.Bytes;
-import larkspur.spi.Half;
 import larkspur.spi.Transaction;
 
 /**
@@ -106,42 +101,6 @@ public final class FeedOutbox {
                 .setDiscarded(bounds.getDiscarded());
     }
 
-    /** The other half's events stay as blanks, so that the numbers in a report on an earlier page still fit. */
-    public static void divide(Transaction tx, Half half) {
-        FeedBounds bounds = bounds(tx);
-        Partitioning.divide(tx, half);
-        // An event that is lost or unreadable is passed over, since a shard that has forked can only go on.
-        Map<ByteString, Long> others = new LinkedHashMap<>();
-        AtomicLong earlierBlanks = new AtomicLong();
-        tx.scan(
-                Tables.FEED_EVENTS.lenient(),
-                Bytes.of(bounds.getGone() + 1),
-                Bytes.of(bounds.getLast() + 1),
-                (key, event) -> {
-                    if (isBlank(event)) {
-                        earlierBlanks.incrementAndGet();
-                    } else if (!half.owns(event.getOrder())) {
-                        others.put(key, event.getAt());
-                    }
-                    return true;
-                });
-        others.forEach((key, at) -> Tables.FEED_EVENTS.put(
-                tx,
-                key,
-                FeedEvent.newBuilder()
-                        .setAt(at)
-                        .setSequence(Sequences.TOLD_ALREADY)
-                        .build()));
-        Tables.FEED_BOUNDS.set(
-                tx,
-                bounds.toBuilder()
-                        .setAside(SetAside.divide(tx, half))
-                        .setBlanks(earlierBlanks.get() + others.size())
-                        .setBlanksThrough(bounds.getLast())
-                        .setDiscarded(half.isChild() ? 0 : bounds.getDiscarded())
-                        .build());
-    }
-
     public static EventName nameOf(FeedEvent event) {
         return EventName.newBuilder()
                 .setOrder(event.getOrder())
@@ -161,7 +120,7 @@ public final class FeedOutbox {
         return Math.clamp(bounds.getBlanksThrough() - bounds.getGone(), 0L, bounds.getBlanks());
     }
 
-    private static boolean isBlank(FeedEvent event) {
+    static boolean isBlank(FeedEvent event) {
         return event.getSequence() == Sequences.TOLD_ALREADY;
     }
 

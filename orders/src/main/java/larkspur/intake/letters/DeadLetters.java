@@ -30,6 +30,7 @@ import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.platform.Feature;
 import larkspur.spi.Bytes;
 import larkspur.spi.Half;
+import larkspur.spi.Rows;
 import larkspur.spi.Transaction;
 
 /**
@@ -229,18 +230,22 @@ public final class DeadLetters {
         return matching(tx, filter).values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Drops the letters of the other half of a split, and returns the orders of both halves' letters. */
-    public static List<ByteString> divide(Transaction tx, Half half) {
+    /** The first letter whose key is not below this one. Its row is empty if it can't be read. */
+    public static Optional<Filed> first(Rows rows, ByteString from) {
+        List<Filed> found = new ArrayList<>();
+        Tables.DEAD_LETTERS.lenient().scan(rows, ByteString.EMPTY, from, (key, row) -> !found.add(new Filed(key, row)));
+        return found.stream().findFirst();
+    }
+
+    /** Drops the letters of the other half of a split. */
+    public static void divide(Transaction tx, Half half) {
         LetterCounts.Builder counts = Tables.LETTER_COUNTS.get(tx).toBuilder();
-        List<ByteString> all = new ArrayList<>();
         for (int cause : matching(tx, DeadLetterFilter.getDefaultInstance()).keySet()) {
             List<ByteString> orders = half.dropBySubject(
                     tx, Tables.DEAD_LETTERS, prefixOf(cause), (key, _) -> key.substring(CAUSE_BYTES));
             counts.putByCause(cause, orders.stream().filter(half::owns).count());
-            all.addAll(orders);
         }
         Tables.LETTER_COUNTS.set(tx, counts.build());
-        return all;
     }
 
     private static SortedMap<Integer, Long> matching(Transaction tx, DeadLetterFilter filter) {

@@ -1,6 +1,5 @@
 package larkspur.spi;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,18 +55,10 @@ public interface Service {
         return List.of();
     }
 
-    /** Whether it counts the subject as open, so that {@link #divide} must hear of it. This must not throw. */
-    default boolean countsAsOpen(Rows rows, ByteString subject) {
-        return false;
+    /** Call it after a split, before the service starts. It must not use cells through these rows. */
+    default Divider divider(Rows rows, Half half) {
+        return _ -> {};
     }
-
-    /**
-     * The first transaction after a split, in each of the two shards. Rows that it leaves are in both, but each shard gets only the events and
-     * requests of its own buckets. Whatever it reads row by row, {@link #splitWaitsFor} must bound.
-     *
-     * @param openInChild the child's open subjects for which any service had work outstanding
-     */
-    default void divide(Transaction tx, Half half, Set<ByteString> openInChild) {}
 
     /** False if it has background work that writes nothing for now. A store whose services are at rest does its upkeep only every few seconds. */
     default boolean isAtRest(Transaction tx) {

@@ -1,6 +1,5 @@
 package larkspur.engine;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -139,7 +138,7 @@ public final class Saga {
         }
         Optional<Half> half =
                 ForkedFence.undividedHalf(store, group, router.shardMap().founded());
-        Function<Set<ByteString>, Store.Leader> start = openInChild -> {
+        Function<Consumer<Splitter>, Store.Leader> start = finishSplit -> {
             GroupRuntime runtime = new GroupRuntime(
                     world,
                     placement,
@@ -150,18 +149,23 @@ public final class Saga {
                     List.copyOf(others.values()),
                     providersOf(participants),
                     leases,
-                    splitter -> half.ifPresent(own -> splitter.divide(own, openInChild)));
+                    finishSplit);
             groups.put(group, runtime);
             runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
             onStarted.run();
             return runtime;
         };
         if (half.isEmpty()) {
-            return start.apply(Set.of());
+            return start.apply(_ -> {});
         }
         List<Service> services =
                 setups.stream().map(setup -> setup.participant().service()).toList();
-        Division division = new Division(world, store, half.get(), services, start);
+        Division division = new Division(
+                world,
+                store,
+                half.get(),
+                services,
+                dividers -> start.apply(splitter -> splitter.divide(half.get(), dividers)));
         division.start();
         return division;
     }

@@ -7,13 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import larkspur.engine.fence.ChildFence;
 import larkspur.engine.fence.GroupFence;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.transactions.NodeContext;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
+import larkspur.spi.Divider;
 import larkspur.spi.Half;
 import larkspur.spi.Service;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,7 @@ final class Splitter {
     }
 
     /** Drops what a {@link Division} has left of the other half's rows. Call it before the services start. */
-    void divide(Half half, Set<ByteString> openInChild) {
+    void divide(Half half, Function<Service, Divider> dividers) {
         LOG.info(
                 "Shard {} has split. {} now owns buckets {} to {}",
                 half.whole().shard(),
@@ -86,8 +87,7 @@ final class Splitter {
                 fence.range().end() - 1);
         for (ServiceRuntime service : services) {
             service.inbox.divide(half);
-            RuntimeException failure =
-                    service.store.attempt(tx -> service.store.service().divide(tx, half, openInChild));
+            RuntimeException failure = service.store.attempt(dividers.apply(service.store.service())::divide);
             if (failure != null) {
                 throw failure;
             }

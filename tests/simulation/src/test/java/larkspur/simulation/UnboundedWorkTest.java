@@ -13,13 +13,11 @@ import larkspur.load.v1.Units;
 import larkspur.platform.Loop;
 import larkspur.replication.Limits;
 import larkspur.replication.Store;
-import larkspur.testkit.KnownFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Known issues: work that is bounded by its count of orders, and not by its bytes. */
+/** Work must be bounded by its bytes, and not only by its count of orders. */
 class UnboundedWorkTest {
     private static final int LINES = 100;
 
@@ -59,7 +57,6 @@ class UnboundedWorkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A page counts only the bytes of its baskets", withExceptions = KnownFailure.class)
     void aPageOfTheExportEndsEarlyIfItsOrdersHaveLargeRefunds() {
         int orders = 40;
         int onThePage = BeyondARestoreTest.outcome(plan(orders), Plant.NONE, shop -> {
@@ -86,15 +83,30 @@ class UnboundedWorkTest {
             return page.required("orders").size();
         });
 
-        assertThat(onThePage).isPositive();
-        KnownFailure.of(() -> assertThat(onThePage).isLessThan(orders));
+        assertThat(onThePage).isPositive().isLessThan(orders);
+    }
+
+    @Test
+    void anExportThatPassesOverLargeOrdersReadsThemInSteps() {
+        ReadsAtOnce reads = new ReadsAtOnce();
+        long mostBytes = BeyondARestoreTest.outcome(plan(400), reads, shop -> {
+            shop.world.shoppers.customers().forEach(customer -> shop.ask(large(shop, customer, 250)));
+            shop.awaitRest();
+            shop.idle(10);
+            Instant later = shop.world.story.now();
+            reads.mostBytes = 0;
+
+            JsonNode page = shop.get("/v1/orders?changed_from=" + later + "&changed_before=" + later.plusSeconds(1));
+
+            assertThat(page.required("orders")).isEmpty();
+            return reads.mostBytes;
+        });
+
+        assertThat(mostBytes).isBetween(1L << 20, 3L << 20);
     }
 
     /** A step of a division reads about 1 MiB. */
     @Test
-    @ExpectedToFail(
-            value = "One transaction reads all of the child's stuck orders",
-            withExceptions = KnownFailure.class)
     void aSplitReadsLargeStuckOrdersInSteps() {
         int orders = 400;
         ReadsAtOnce reads = new ReadsAtOnce();
@@ -111,7 +123,7 @@ class UnboundedWorkTest {
             return reads.mostBytes;
         });
 
-        KnownFailure.of(() -> assertThat(mostBytes).isLessThan(3 << 20));
+        assertThat(mostBytes).isLessThan(3 << 20);
     }
 
     private static Plan plan(int customers) {
