@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestMetrics {
     static final String UNROUTED = "none none";
 
-    private static final int RECENT_SECONDS = 5;
+    static final int RECENT_SECONDS = 5;
     private static final Duration LONGEST_SHARING = Duration.ofMillis(250);
 
     final RequestFailures failures;

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
+import larkspur.api.RecentAccepts;
 import larkspur.archive.Archive;
 import larkspur.backup.Backup;
 import larkspur.backup.LastFlush;
@@ -157,6 +158,7 @@ final class NodeProcess {
                 AotCache.makeWhenIdle(() -> loop.call(() -> loop.load().busyShare()));
             }
             StolenTime.reportTo(loop);
+            IdleCores.reportTo(cores -> loop.execute(() -> pace.noteIdleCores(cores)));
             warmUp.useSpareTime(running.disk, () -> loop.call(running.opening::isInDemand));
             if (admission.isPresent()) {
                 admission
@@ -267,6 +269,7 @@ final class NodeProcess {
         node.health().add(new ProcessChecks(room));
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
+        node.health().add((report, _) -> RecentAccepts.tell(pace, report));
         node.settings().govern(api);
         node.settings().follow(() -> tracing.follow(node.settings().collector()));
         api.traceWith(tracing);

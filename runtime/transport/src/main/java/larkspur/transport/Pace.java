@@ -5,13 +5,23 @@ import java.time.Duration;
 /**
  * The period of a node's ticks. Waiting pays only if work gathers meanwhile, so the period grows with the rate of requests, and an
  * idle node answers at once. It also grows with the loop's busy share: for work that no request brings, such as a backlog's, and so that a
- * core which is filling up spends less on packets and syncs. See journal/fewer-packets.md, journal/one-tick-a-request.md and journal/a-cold-core.md.
+ * core which is filling up spends less on packets and syncs. It passes its usual length only if the core is nearly full, or in a sale whose
+ * answers are quick enough to afford that. See journal/choosing-the-tick.md.
  */
 public final class Pace {
     /** An accept waits for one tick and an order for five, which must fit well within 50 and 250 ms. */
     private static final Duration USUAL = Duration.ofMillis(10);
 
-    private static final Duration LONGEST = Duration.ofMillis(16);
+    private static final Duration LONGEST = Duration.ofMillis(20);
+
+    /** For the wait for a tick and the node's own work. The rest of an accept's 50 ms is for the network, the caller and a collection. */
+    private static final Duration MOST_FOR_AN_ACCEPT = Duration.ofMillis(35);
+
+    /** A core that has less than this to spare in each period is slow to catch up after a stall, which costs more than a longer tick. */
+    private static final Duration IDLE_IN_A_PERIOD = Duration.ofMillis(3);
+
+    /** Fewer orders leave the core mostly idle, and may come from callers who each wait for their answer. */
+    private static final double ORDERS_A_SECOND_FOR_LONGEST = 2000;
 
     /** The rate from which ticks have their usual length. A node's part of a sale is twice that or more, and one caller in a loop far less. */
     private static final double USUAL_REQUESTS_A_SECOND = 1000;
@@ -26,6 +36,8 @@ public final class Pace {
     private long requestsBefore;
     private double requestsANanosecond;
     private long lastNanos = System.nanoTime();
+    private double idleCores = 1;
+    private long affordedNanos;
 
     /** Call it on the loop, for each request of a client. */
     public void countRequest() {
@@ -37,6 +49,17 @@ public final class Pace {
         return requests;
     }
 
+    /** How much CPU was left lately on the cores that the node may use, whoever took the rest. Call it on the loop. */
+    public void noteIdleCores(double cores) {
+        idleCores = cores;
+    }
+
+    /** The node's recent orders, and how long the slowest hundredth took from being read to being answered. Call it on the loop. */
+    public void noteAccepts(double perSecond, Duration p99) {
+        affordedNanos = Math.min(MOST_FOR_AN_ACCEPT.minus(p99).toNanos(), (long)
+                (LONGEST.toNanos() * perSecond / ORDERS_A_SECOND_FOR_LONGEST));
+    }
+
     /** The period of a tick that begins now. */
     Duration next(long nowNanos, double busyShare) {
         long elapsedNanos = nowNanos - lastNanos;
@@ -44,9 +67,15 @@ public final class Pace {
                 / Math.max(elapsedNanos, MEMORY.toNanos());
         requestsBefore = requests;
         lastNanos = nowNanos;
-        double traffic = Math.min(1, 1e9 * requestsANanosecond / USUAL_REQUESTS_A_SECOND);
+        double traffic = 1e9 * requestsANanosecond / USUAL_REQUESTS_A_SECOND;
         double fullness = busyShare / USUAL_SHARE;
-        return Duration.ofNanos(
-                Math.min(LONGEST.toNanos(), (long) (USUAL.toNanos() * Math.max(traffic, fullness * fullness))));
+        long wantedNanos = (long) (USUAL.toNanos() * Math.max(traffic, fullness * fullness));
+        return Duration.ofNanos(Math.min(wantedNanos, mostNanos(busyShare)));
+    }
+
+    private long mostNanos(double busyShare) {
+        double idleShare = Math.clamp(1 - busyShare, 0, idleCores);
+        long neededNanos = (long) (IDLE_IN_A_PERIOD.toNanos() / idleShare);
+        return Math.clamp(Math.max(neededNanos, affordedNanos), USUAL.toNanos(), LONGEST.toNanos());
     }
 }

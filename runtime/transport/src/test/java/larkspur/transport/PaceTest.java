@@ -23,8 +23,33 @@ class PaceTest {
     @Test
     void ticksGrowWithTheBusyShareUpToALimit() {
         assertThat(periodAfter(0, 0.55)).isEqualTo(Duration.ofMillis(10));
-        assertThat(periodAfter(2000, 0.65)).isBetween(Duration.ofMillis(13), Duration.ofMillis(14));
-        assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(16));
+        assertThat(periodAfter(2000, 0.75)).isEqualTo(Duration.ofMillis(12));
+        assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(20));
+    }
+
+    @Test
+    void aCoreThatOthersFillGetsLongTicksButAnIdleNodeOnItNoWait() {
+        pace.noteIdleCores(0.1);
+        assertThat(periodAfter(8000, 0.4)).isEqualTo(Duration.ofMillis(20));
+        assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
+    }
+
+    @Test
+    void aSaleSpendsWhatIsLeftOfTheLimitOnLongerTicks() {
+        pace.noteAccepts(2100, Duration.ofMillis(10));
+        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(20));
+        pace.noteAccepts(2100, Duration.ofMillis(21));
+        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(14));
+        pace.noteAccepts(2100, Duration.ofMillis(90));
+        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(10));
+    }
+
+    @Test
+    void readersAloneKeepTheUsualTicksAndTheEndOfASaleIsFeltAtOnce() {
+        pace.noteAccepts(0, Duration.ZERO);
+        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(10));
+        pace.noteAccepts(2100, Duration.ofMillis(10));
+        assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
     }
 
     /** After three seconds of ticks, 10 ms apart. */
