@@ -1,9 +1,10 @@
 package larkspur.platform;
 
-/** How many requests a shard's leader has had in its term, for each half of the shard's buckets. Use it on the loop. */
+/** How many requests a shard's leader has had, for each half of the shard's buckets. Use it on the loop. */
 public final class RequestCounts {
     private long lowerHalf;
     private long upperHalf;
+    private long refused;
 
     public void add(ShardRange range, int bucket) {
         if (bucket < range.middle()) {
@@ -11,6 +12,15 @@ public final class RequestCounts {
         } else {
             upperHalf++;
         }
+    }
+
+    /** One of the requests that were added has been turned away, since the node had no time for it. */
+    public void addRefused() {
+        refused++;
+    }
+
+    public long refused() {
+        return refused;
     }
 
     public long lowerHalf() {

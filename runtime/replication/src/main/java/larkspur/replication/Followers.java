@@ -74,6 +74,10 @@ final class Followers {
         }
     }
 
+    long pulsesInTerm() {
+        return pulse.now() - startedAt;
+    }
+
     List<Integer> nodes() {
         return group.members().getVotersList().stream()
                 .filter(node -> node != group.self())

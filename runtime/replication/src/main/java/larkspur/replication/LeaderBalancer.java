@@ -1,10 +1,10 @@
 package larkspur.replication;
 
 import static larkspur.replication.NodeLoads.AT_EASE;
-import static larkspur.replication.NodeLoads.FOLLOWERS_PART;
 import static larkspur.replication.NodeLoads.GRAVE_MILLIS;
 import static larkspur.replication.NodeLoads.losesMoreCpu;
 import static larkspur.replication.NodeLoads.priceAt;
+import static larkspur.replication.NodeLoads.workOf;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -47,6 +47,11 @@ final class LeaderBalancer {
     /** Taking groups over makes a node slow for a moment. */
     private static final Duration SETTLING = Duration.ofSeconds(4);
 
+    /** A node that is overloaded so soon after inheriting a group has probably inherited the overload. */
+    private static final Duration PROBATION = Duration.ofSeconds(30);
+
+    private static final double NEGLIGIBLE_PART = 0.005;
+
     /** Times the work of the median group. */
     private static final int HOT = 4;
 
@@ -73,16 +78,14 @@ final class LeaderBalancer {
 
     void onHeartbeat(Collection<Replica> replicas) {
         Set<Integer> peers = new TreeSet<>();
-        double work = 0;
         int inheritedBefore = inherited;
         inherited = 0;
         for (Replica replica : replicas) {
             peers.addAll(replica.group().members().getVotersList());
-            work += replica.rate().bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
             inherited += replica.leads() && replica.group().assignment().rank(self) > 0 ? 1 : 0;
         }
         peers.remove(self);
-        loads.report(work, !rest.isOver(1) || loop.nanoTime() - mayInheritAt < 0, peers);
+        loads.report(replicas, !rest.isOver(1) || loop.nanoTime() - mayInheritAt < 0, peers);
         if (inherited > inheritedBefore) {
             movedAt = loop.nanoTime();
             giveNothingFor(SETTLING);
@@ -107,12 +110,20 @@ final class LeaderBalancer {
         }
         LoadReport own = loads.own();
         LoadReport leaders = loads.of(leader.node()).orElse(own);
-        double busyAfter = own.getBusyShare() + loads.costOf(replica, leaders);
+        // A group that makes most of its leader's work has shown there what it costs, and would bring that load along.
+        boolean dominates = 2 * replica.work().perSecond() > workOf(leaders) && !losesMoreCpu(leaders, own);
+        double busyAfter =
+                own.getBusyShare() + (dominates ? NodeLoads.costAt(leaders, replica) : loads.costOf(replica, leaders));
         LeaderCounts counts = LeaderCounts.of(replicas);
-        boolean hasRoom = counts.isUnderHalf(self, 0)
-                ? busyAfter <= Math.max(AT_EASE, leaders.getBusyShare())
-                : busyAfter <= AT_EASE && replica.group().assignment().rank(self) == 0;
-        if (!hasRoom || (busyAfter > AT_EASE && LoadEvener.wouldJoinHotGroups(replica, replicas))) {
+        LeaderCounts shared = counts.sharedWith(leader.node());
+        boolean underHalf = counts.isUnderHalf(self, 0);
+        boolean hasRoom = busyAfter <= (underHalf && !dominates ? Math.max(AT_EASE, leaders.getBusyShare()) : AT_EASE);
+        // A second hand-over, from one heir to the other, must even their loads out or be cheap.
+        boolean isWorthIt = replica.group().assignment().rank(self) == 0
+                || (underHalf
+                        && (shared.ledBy(leader.node()) > shared.ledBy(self) + 1
+                                || Math.max(busyAfter, leaders.getBusyShare()) <= AT_EASE / 2));
+        if (!hasRoom || !isWorthIt || (busyAfter > AT_EASE && LoadEvener.wouldJoinHotGroups(replica, replicas))) {
             return false;
         }
         boolean needed = (leaders.getBestMillis() >= GRAVE_MILLIS && NodeLoads.isFarSlower(leaders, own))
@@ -121,8 +132,14 @@ final class LeaderBalancer {
                         && !losesMoreCpu(own, leaders));
         boolean piled = leaders.getBusyShare() > AT_EASE
                 && NodeLoads.delayMillis(own) <= NodeLoads.SLOW_MILLIS
-                && counts.sharedWith(leader.node()).isPiledOn(leader.node(), self);
-        return (needed && rest.isOver(0.25)) || ((piled || rest.isOver(1)) && !losesMoreCpu(own, leaders));
+                && shared.isPiledOn(leader.node(), self);
+        // The estimate above takes the better of two prices, so a slow machine would fit by it again and again.
+        boolean mayBeEarly = !rest.wasTooMuch(workOf(own) + replica.work().addedForHeir())
+                || leaders.getBusyShare() <= AT_EASE
+                || losesMoreCpu(leaders, own)
+                || (piled && leaders.getRefusing());
+        return (mayBeEarly && needed && rest.isOver(0.25))
+                || (((mayBeEarly && piled) || rest.isOver(1)) && !losesMoreCpu(own, leaders));
     }
 
     /** This node has asked for a group back. Its reports show that work only later, so it takes no other's groups meanwhile. */
@@ -142,7 +159,7 @@ final class LeaderBalancer {
             chosen.replica().giveWayTo(chosen.heir());
             // The heir of a hot group may need this node for its lighter ones.
             if (!chosen.partsHotGroups()) {
-                rest.begin();
+                rest.begin(Double.POSITIVE_INFINITY);
             }
             LOG.info(
                     "Handing {} to node {}, since this node's loop has for seconds been {}% busy, and that one's {}%",
@@ -158,7 +175,7 @@ final class LeaderBalancer {
     private Optional<LoadReport> asHeir(int node) {
         LoadReport own = loads.own();
         return loads.of(node)
-                .filter(peer -> NodeLoads.isFarSlower(own, peer))
+                .filter(peer -> NodeLoads.isFarSlower(own, peer) && !peer.getRefusing())
                 .filter(peer -> !isBetterWaitedOut(own, peer))
                 .filter(peer -> isSickBeside(peer) || !(peer.getResting() || losesMoreCpu(peer, own)));
     }
@@ -200,8 +217,8 @@ final class LeaderBalancer {
     private void giveAway(Collection<Replica> replicas) {
         int delayMillis = NodeLoads.delayMillis(loads.own());
         List<Replica> led = replicas.stream()
-                .filter(replica -> replica.leads() && replica.rate().bytesPerSecond() > 0)
-                .sorted(Comparator.comparingLong(replica -> replica.rate().bytesPerSecond()))
+                .filter(replica -> replica.leads() && replica.work().perSecond() > 0)
+                .sorted(Comparator.comparingLong(replica -> replica.work().perSecond()))
                 .toList();
         long usualBytes = LeaderCounts.usualLastingBytes(replicas);
         LeaderCounts counts = LeaderCounts.of(replicas);
@@ -221,7 +238,7 @@ final class LeaderBalancer {
                 if (peer != null
                         && given < most
                         && (isSickBeside(peer) || underHalf.test(node))
-                        && !isTheTrouble(replica, usualBytes, peer)
+                        && (!mayBeLoad(peer) || (wouldRelieve(replica) && !isTheTrouble(replica, usualBytes, peer)))
                         && peer.getBusyShare() + added.getOrDefault(node, 0.0) + loads.costToHeir(replica, peer)
                                 <= Math.min(mostBusy(peer), evenShare)) {
                     evenShare -= loads.costToHeir(replica, peer);
@@ -235,7 +252,7 @@ final class LeaderBalancer {
         }
         if (given > 0) {
             movedAt = loop.nanoTime();
-            rest.begin();
+            rest.begin(isLoaded() ? workOf(loads.own()) : Double.POSITIVE_INFINITY);
             giveNothingFor(ROUND);
             LOG.warn(
                     "Handing {} of {} busy groups to nodes {}, since this node holds requests up for {} ms, of which {} on its links and {} in one turn or sync. Its loop is {}% busy",
@@ -283,10 +300,15 @@ final class LeaderBalancer {
 
     /** Whether the group is so hot that it would slow the peer down too. Shedding hides that, so its work over minutes counts as well. */
     private boolean isTheTrouble(Replica replica, long usualLastingBytes, LoadReport peer) {
-        LoadReport own = loads.own();
-        boolean hotNow = replica.rate().bytesPerSecond() > peer.getWork() / 2.0 && priceAt(own) < 2 * priceAt(peer);
+        long work = replica.work().perSecond();
+        // A peer's low price says nothing of more work than it has done.
+        boolean hotNow = work > workOf(peer) / (priceAt(loads.own()) < 2 * priceAt(peer) ? 2 : 1);
         boolean hotOfLate =
                 replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
-        return (hotNow || hotOfLate) && isLoaded() && !losesMoreCpu(own, peer);
+        return hotNow || hotOfLate || replica.hasInheritedWithin(PROBATION);
+    }
+
+    private boolean wouldRelieve(Replica replica) {
+        return replica.work().perSecond() > NEGLIGIBLE_PART * workOf(loads.own());
     }
 }

@@ -13,6 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.platform.Network;
+import larkspur.platform.RequestCounts;
 import larkspur.replication.v1.ColdStart;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
@@ -47,6 +48,7 @@ final class LeaderStore implements Store {
     private final Consensus consensus;
     private final Rows rows;
     private final Supplier<Worker> readers;
+    private final GroupWork work;
     private final Draft draft;
     private final Runnable requestSeal;
     private final Runnable requestEarlySeal;
@@ -88,11 +90,13 @@ final class LeaderStore implements Store {
             Consensus consensus,
             Rows rows,
             Supplier<Worker> readers,
+            GroupWork work,
             StartGate gate,
             UncheckedStart start,
             Runnable requestSeal,
             Runnable requestEarlySeal) {
         this.readers = readers;
+        this.work = work;
         this.start = start;
         this.consensus = consensus;
         this.rows = rows;
@@ -115,13 +119,17 @@ final class LeaderStore implements Store {
     @Override
     public @Nullable ByteString get(ByteString key) {
         requireTerm();
+        work.countRow();
         return draft.get(key);
     }
 
     @Override
     public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
         requireTerm();
-        draft.scan(Key.of(from), Key.of(to), visitor);
+        draft.scan(Key.of(from), Key.of(to), (key, value) -> {
+            work.countRow();
+            return visitor.test(key, value);
+        });
     }
 
     @Override
@@ -131,6 +139,7 @@ final class LeaderStore implements Store {
             reads.run();
             return true;
         } catch (NotCached miss) {
+            work.countFetch();
             readers.get().run(miss::fetch, () -> {
                 if (!deposed) {
                     retry.run();
@@ -228,6 +237,11 @@ final class LeaderStore implements Store {
     /** Whether a seal may send to the followers. A leader that will write at the seal has asked for it with a task of its own. */
     boolean needsRound() {
         return writing || wantsConfirmation || tasks.size() > hurriedTasks;
+    }
+
+    @Override
+    public RequestCounts requestCounts() {
+        return work.requests();
     }
 
     @Override

@@ -40,7 +40,7 @@ record LoadEvener(int self, NodeLoads loads) {
         for (Replica replica : counts.groups()) {
             for (int node : replica.possibleHeirs()) {
                 LoadReport peer = loads.of(node).orElse(null);
-                if (peer == null || NodeLoads.losesMoreCpu(peer, loads.own())) {
+                if (peer == null || peer.getRefusing() || NodeLoads.losesMoreCpu(peer, loads.own())) {
                     continue;
                 }
                 double cost = loads.costToHeir(replica, peer);
@@ -80,11 +80,11 @@ record LoadEvener(int self, NodeLoads loads) {
 
     private static Predicate<Replica> hotAmong(Collection<Replica> replicas) {
         long[] rates = LeaderCounts.of(replicas).groups().stream()
-                .mapToLong(replica -> replica.rate().bytesPerSecond())
+                .mapToLong(replica -> replica.work().perSecond())
                 .sorted()
                 .toArray();
         long usual = rates[(rates.length - 1) / 2];
-        return replica -> replica.rate().bytesPerSecond() > HOT * usual;
+        return replica -> replica.work().perSecond() > HOT * usual;
     }
 
     private static long countLedBy(int node, Predicate<Replica> which, Collection<Replica> replicas) {

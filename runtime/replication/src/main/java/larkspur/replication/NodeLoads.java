@@ -104,7 +104,9 @@ final class NodeLoads {
     }
 
     /** Takes this node's readings, and sends them to these peers. */
-    void report(double work, boolean resting, Collection<Integer> nodes) {
+    void report(Collection<Replica> replicas, boolean resting, Collection<Integer> nodes) {
+        LoadReport.Builder next = measureWork(replicas);
+        double work = next.getWork();
         long now = loop.nanoTime();
         peers.values().removeIf(peer -> now - peer.heardAt > IDLE_AFTER.toNanos());
         int delayMillis = (int) monitor.usualDelay().toMillis();
@@ -115,15 +117,13 @@ final class NodeLoads {
                 .min()
                 .orElse(peers.isEmpty() ? 0 : own.getLinkMillis());
         delays.add((long) delayMillis + linkMillis);
-        own = LoadReport.newBuilder()
-                .setDelayMillis(delayMillis)
+        own = next.setDelayMillis(delayMillis)
                 .setLinkMillis(linkMillis)
                 .setWorstMillis((int) delays.reachedBy(0))
                 .setBestMillis((int) delays.reachedBy(1))
                 .setStolenShare((float) monitor.stolenShare())
                 .setResting(resting)
                 .setBusyShare(monitor.isSaturated() ? 1 : (float) monitor.busyShare())
-                .setWork((float) work)
                 .setSentNanos(now)
                 .build();
         busyPercents.add(Math.round(100 * own.getBusyShare()));
@@ -141,6 +141,32 @@ final class NodeLoads {
             network.send(node, Network.Topic.LOAD, report.build());
             network.hurry(node);
         }
+    }
+
+    private LoadReport.Builder measureWork(Collection<Replica> replicas) {
+        LoadReport.Builder report = LoadReport.newBuilder();
+        double logged = 0;
+        double serving = 0;
+        for (Replica replica : replicas) {
+            GroupWork work = replica.work();
+            work.update();
+            logged += replica.rate().bytesPerSecond() * (replica.leads() ? 1 : FOLLOWERS_PART);
+            report.setRefusing(report.getRefusing() || work.isRefusing());
+            if (!replica.leads()) {
+                hearLeaderOf(replica);
+            } else if (work.serving() > 0) {
+                serving += work.serving();
+                report.addGroupsBuilder().setName(replica.name()).setServing(work.servingForHeir());
+            }
+        }
+        return report.setWork((float) logged).setServing((float) serving);
+    }
+
+    private void hearLeaderOf(Replica replica) {
+        Optional.ofNullable(replica.leadership()).flatMap(leader -> of(leader.node())).stream()
+                .flatMap(report -> report.getGroupsList().stream())
+                .filter(group -> group.getName().equals(replica.name()))
+                .forEach(group -> replica.work().hear(group.getServing()));
     }
 
     LoadReport own() {
@@ -170,18 +196,25 @@ final class NodeLoads {
 
     /** The share of a loop that leading the group adds. The cheaper node sets the price, since an idle or a starved one overstates it. */
     double costOf(Replica replica, LoadReport peer) {
-        return (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * Math.min(priceAt(own), priceAt(peer));
+        return Math.min(costAt(own, replica), costAt(peer, replica));
     }
 
     /** The same for a peer that is to take the group. One that is busy already has shown its own price. */
     double costToHeir(Replica replica, LoadReport heir) {
-        return heir.getBusyShare() > AT_EASE
-                ? (1 - FOLLOWERS_PART) * replica.rate().bytesPerSecond() * priceAt(heir)
-                : costOf(replica, heir);
+        return heir.getBusyShare() > AT_EASE ? costAt(heir, replica) : costOf(replica, heir);
+    }
+
+    static double costAt(LoadReport node, Replica replica) {
+        return replica.work().addedForHeir() * priceAt(node);
     }
 
     static double priceAt(LoadReport node) {
-        return node.getBusyShare() / Math.max(1.0, node.getWork());
+        return node.getBusyShare() / Math.max(1.0, workOf(node));
+    }
+
+    /** In the measure of {@link GroupWork}. */
+    static double workOf(LoadReport node) {
+        return node.getWork() + node.getServing();
     }
 
     /** A node that loses much more of its CPU to its host than a peer does is fast only while it leads nothing. */

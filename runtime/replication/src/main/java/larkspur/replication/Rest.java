@@ -11,19 +11,26 @@ final class Rest {
     private static final Duration SHORTEST = Duration.ofSeconds(15);
     private static final Duration LONGEST = Duration.ofMinutes(8);
     private static final int GROWTH = 4;
+    private static final double NEARLY = 0.85;
 
     private final Loop loop;
     private long beganAt;
     private long lengthNanos;
     private boolean tried;
+    private double tooMuchWork = Double.POSITIVE_INFINITY;
 
     Rest(Loop loop) {
         this.loop = loop;
         this.beganAt = loop.nanoTime();
     }
 
-    /** The node has given groups away. */
-    void begin() {
+    /**
+     * The node has given groups away.
+     *
+     * @param work what has overloaded it, in the measure of {@link GroupWork}, or infinity if it was not overloaded
+     */
+    void begin(double work) {
+        tooMuchWork = work;
         if (tried || isOver(1)) {
             lengthNanos = Math.clamp(wouldRelapse() ? GROWTH * lengthNanos : 0, SHORTEST.toNanos(), LONGEST.toNanos());
         }
@@ -36,6 +43,11 @@ final class Rest {
         return lengthNanos > 0
                 && loop.nanoTime() - beganAt
                         < 3 * lengthNanos + Duration.ofMinutes(1).toNanos();
+    }
+
+    /** Whether so much work would bring the node back to where it last gave groups away. */
+    boolean wasTooMuch(double work) {
+        return work > NEARLY * tooMuchWork;
     }
 
     /** The node has asked for a group back. */

@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import larkspur.platform.RequestCounts;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,9 @@ public interface Store {
      * done at most once between two ticks, and only while the loop has time to spare.
      */
     void hurry();
+
+    /** Where the group's requests are to be counted. They are part of the work by which its lead is placed. */
+    RequestCounts requestCounts();
 
     /**
      * Whether a majority of the replicas has started anew together since the group last committed a write. Their disks may then be

@@ -11,8 +11,10 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import larkspur.transport.v1.Duplicate;
 import larkspur.transport.v1.Hello;
 import larkspur.transport.v1.Ping;
@@ -40,6 +42,9 @@ final class Link extends ByteToMessageDecoder {
     /** Far more than a caller gets, or an overloaded node would take new orders while its replicas fell behind. */
     private static final int MOST_BYTES_IN_A_TURN = 8 << 20;
 
+    /** With more than this unsent, forwarded requests and their replies are held back, so that heartbeats and entries pass them. */
+    private static final int MOST_UNSENT_BYTES = 1 << 20;
+
     private static final byte[] ALIVE = Frame.encode(Frame.ALIVE, Empty.getDefaultInstance());
 
     private final PeerNetwork network;
@@ -48,6 +53,8 @@ final class Link extends ByteToMessageDecoder {
     private final boolean dialled;
     private final byte[] ownHello;
     private final long openedNanos;
+    private final Queue<byte[]> held = new ArrayDeque<>();
+    private long heldBytes;
     private byte @Nullable [] otherHello;
     private @Nullable Peer peer;
     private Incarnation incarnation = Incarnation.UNKNOWN;
@@ -100,8 +107,9 @@ final class Link extends ByteToMessageDecoder {
                 : isUnseated();
     }
 
-    long unsentBytes() {
-        return outflow.unsentBytes();
+    /** How much would have to leave before a frame of this type. */
+    long bytesAheadOf(int type) {
+        return outflow.unsentBytes() + (ForwardedQueue.takes(type) ? heldBytes : 0);
     }
 
     void send(byte[] frame) {
@@ -112,6 +120,10 @@ final class Link extends ByteToMessageDecoder {
 
     /** A message that fits is encoded in the network's scratch space, which stays in the core's cache, and packed from there. */
     void send(int type, MessageLite message) {
+        if (ForwardedQueue.takes(type) && (!held.isEmpty() || outflow.unsentBytes() > MOST_UNSENT_BYTES)) {
+            hold(Frame.encode(type, message));
+            return;
+        }
         int size = Frame.sizeOf(message);
         if (size > network.scratch.length) {
             send(Frame.encode(type, message));
@@ -122,6 +134,32 @@ final class Link extends ByteToMessageDecoder {
         idleBeats = 0;
         Frame.encode(type, message, network.scratch);
         outflow.pack().writeBytes(network.scratch, 0, size);
+    }
+
+    private void hold(byte[] frame) {
+        if (held.isEmpty()) {
+            releaseWhenSent();
+        }
+        held.add(frame);
+        heldBytes += frame.length;
+    }
+
+    private void releaseWhenSent() {
+        outflow.whenSent().addListener(_ -> network.loop.execute(() -> release(MOST_UNSENT_BYTES)));
+    }
+
+    private void release(long mostBytes) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        for (long rest = heldBytes - mostBytes; heldBytes > rest && !held.isEmpty(); ) {
+            heldBytes -= held.element().length;
+            send(held.remove());
+        }
+        if (!held.isEmpty()) {
+            releaseWhenSent();
+        }
+        hurry();
     }
 
     void hurry() {
@@ -203,6 +241,7 @@ final class Link extends ByteToMessageDecoder {
             case Frame.DUPLICATE -> readDuplicate(from, Duplicate.parseFrom(frame.payload()));
             case Frame.GOODBYE -> {
                 from.retire(this);
+                release(heldBytes);
                 outflow.whenSent().addListener(_ -> channel.close());
             }
             default -> from.receive(this, frame);

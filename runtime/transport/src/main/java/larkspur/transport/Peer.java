@@ -55,8 +55,8 @@ final class Peer {
         this.nextDialNanos = network.loop.nanoTime();
     }
 
-    boolean hasRoom() {
-        return (current == null ? waitingBytes : current.unsentBytes()) < MAX_QUEUED_BYTES;
+    boolean hasRoomFor(int type) {
+        return (current == null ? waitingBytes : current.bytesAheadOf(type)) < MAX_QUEUED_BYTES;
     }
 
     /** Without a link, the message waits for one attempt to connect. */
@@ -94,6 +94,7 @@ final class Peer {
             return;
         }
         retired.removeIf(old -> !old.incarnation().equals(link.incarnation()));
+        network.forwarded.forgetOthersThan(node, link.incarnation());
         if (current == null) {
             LOG.info("Connected to node {}", node);
         } else if (!current.incarnation().equals(link.incarnation()) || current.dialled() == link.dialled()) {
@@ -114,7 +115,7 @@ final class Peer {
             current = link;
         }
         if (link.equals(current) || link.equals(spare) || retired.contains(link)) {
-            network.deliver(node, frame);
+            network.receive(node, link.incarnation(), frame);
         }
     }
 

@@ -43,6 +43,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     final NettyLoop loop;
     final int self;
     final Credentials credentials;
+    final ForwardedQueue forwarded;
     final byte[] scratch = new byte[Outflow.PACK_BYTES];
 
     long mostIdleBeats = LONGEST_IDLE.dividedBy(Link.BEAT);
@@ -109,6 +110,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
         this.self = self;
         this.credentials = credentials;
         this.listed = List.copyOf(nodes);
+        this.forwarded = new ForwardedQueue(loop, this::deliver);
+        loop.execute(() -> loop.load().watchForwarded(forwarded::waitNanos));
         this.listener = Sockets.listen(loop, listenOn, this::accept);
         loop.execute(this::beat);
     }
@@ -124,7 +127,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         if (peer == null) {
             throw new IllegalArgumentException("there is no node " + node);
         }
-        if (peer.hasRoom()) {
+        if (peer.hasRoomFor(topic.number)) {
             peer.send(topic.number, message);
         } else {
             warn("Dropping messages to node " + node + ": too much is queued for it");
@@ -248,7 +251,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
         return link;
     }
 
-    void deliver(int from, Frame frame) {
+    void receive(int from, Incarnation sender, Frame frame) {
+        if (ForwardedQueue.takes(frame.type())) {
+            forwarded.add(from, sender, frame);
+        } else {
+            deliver(from, frame);
+        }
+    }
+
+    private void deliver(int from, Frame frame) {
         deliver(from, frame.type(), UnsafeByteOperations.unsafeWrap(frame.payload()));
     }
 

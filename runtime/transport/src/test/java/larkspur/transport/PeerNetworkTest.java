@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import larkspur.platform.Network.Topic;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +90,60 @@ class PeerNetworkTest {
         PeerNetwork zero = start(0);
         loop.execute(() -> zero.send(1, Topic.REPLICATION, large));
         assertThat(size).succeedsWithin(Rig.PATIENCE).isEqualTo(Frame.MAX_PAYLOAD_BYTES);
+    }
+
+    @Test
+    void aHeartbeatPassesTheForwardedRequestsThatWereReadBeforeIt() {
+        PeerNetwork one = start(1);
+        PeerNetwork zero = start(0);
+        sendUntilHeard(zero, "connected");
+        List<String> order = new CopyOnWriteArrayList<>();
+        AtomicLong longestBehindNanos = new AtomicLong();
+        farLoop.call(() -> {
+            one.listen(Topic.REPLICATION, (_, _) -> order.add("heartbeat"));
+            one.listen(Topic.SAGA, (_, message) -> {
+                order.add(StringValue.parseFrom(message).getValue());
+                longestBehindNanos.accumulateAndGet(one.forwarded.waitNanos(), Math::max);
+                for (long end = System.nanoTime() + 1_000_000; System.nanoTime() < end; ) {
+                    Thread.onSpinWait();
+                }
+            });
+            return one;
+        });
+        List<String> requests =
+                IntStream.range(0, 100).mapToObj(String::valueOf).toList();
+
+        loop.execute(() -> {
+            requests.forEach(request -> zero.send(1, Topic.SAGA, StringValue.of(request)));
+            zero.send(1, Topic.REPLICATION, StringValue.of("heartbeat"));
+        });
+
+        await().atMost(Rig.PATIENCE).until(() -> order.contains("heartbeat") && order.contains("99"));
+        assertThat(order).containsSubsequence(requests).containsSubsequence("heartbeat", "50");
+        assertThat(longestBehindNanos).hasValueGreaterThan(50_000_000);
+    }
+
+    @Test
+    void aHeartbeatPassesTheForwardedRequestsThatAreStillUnsentAndIsNotDroppedForThem() {
+        PeerNetwork one = start(1);
+        PeerNetwork zero = start(0);
+        sendUntilHeard(zero, "connected");
+        List<Integer> sizes = new CopyOnWriteArrayList<>();
+        farLoop.call(() -> {
+            List.of(Topic.SAGA, Topic.REPLICATION)
+                    .forEach(topic -> one.listen(topic, (_, message) -> sizes.add(message.size() >> 20)));
+            return one;
+        });
+        BytesValue large = BytesValue.of(ByteString.copyFrom(new byte[1 << 20]));
+
+        loop.execute(() -> {
+            IntStream.range(0, 40).forEach(_ -> zero.send(1, Topic.SAGA, large));
+            zero.send(1, Topic.REPLICATION, StringValue.of("heartbeat"));
+        });
+
+        await().atMost(Rig.PATIENCE)
+                .until(() -> sizes.stream().filter(size -> size == 1).count() == 32);
+        assertThat(sizes.indexOf(0)).isBetween(0, 1);
     }
 
     @Test

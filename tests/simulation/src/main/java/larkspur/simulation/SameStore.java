@@ -5,6 +5,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import larkspur.platform.RequestCounts;
 import larkspur.replication.Store;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.LogPosition;
@@ -81,6 +82,11 @@ class SameStore implements Store {
     @Override
     public void hurry() {
         inner.hurry();
+    }
+
+    @Override
+    public RequestCounts requestCounts() {
+        return inner.requestCounts();
     }
 
     @Override
