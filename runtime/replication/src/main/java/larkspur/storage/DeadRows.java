@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.BitSet;
 import java.util.List;
 
 /** Estimates what a checkpoint's effects make useless in a database's older files, and notes that in its new file. */
@@ -14,13 +15,28 @@ final class DeadRows {
     private final SortedFileWriter writer;
     private final Block block = new BlockPool().take();
 
+    /** As of the checkpoint's start. A merge that ends meanwhile adds no large row. */
+    private final BitSet tablesWithLargeBlocks = new BitSet(Key.TABLES);
+
     DeadRows(FileSet files, SortedFileWriter writer) {
         this.files = files;
         this.writer = writer;
+        for (SortedFile file : files.files()) {
+            for (Section section : file.sections) {
+                if (section.longestBlock > LARGE_BLOCK_BYTES) {
+                    tablesWithLargeBlocks.set(section.table);
+                }
+            }
+        }
     }
 
     void count(EffectReader effect) {
         if (effect.kind() == Effect.Kind.INSERT) {
+            return;
+        }
+        if (effect.kind() != Effect.Kind.DELETE_RANGE
+                && !tablesWithLargeBlocks.get(effect.table())
+                && !isSampled(effect.toKey())) {
             return;
         }
         List<SortedFile> newestFirst = files.acquire();
@@ -40,9 +56,13 @@ final class DeadRows {
         }
     }
 
+    private static boolean isSampled(Key key) {
+        return Math.floorMod(Checksum.of(key.bytes()), SAMPLE) == 0;
+    }
+
     private long bytesUnder(Key key, List<SortedFile> newestFirst) {
         long hash = BloomFilter.hash(key.bytes(), 0, key.bytes().length);
-        boolean sampled = Math.floorMod(Checksum.of(key.bytes()), SAMPLE) == 0;
+        boolean sampled = isSampled(key);
         for (SortedFile file : newestFirst) {
             int stored = file.blockBytesOf(key, hash);
             boolean large = stored > LARGE_BLOCK_BYTES;
