@@ -27,6 +27,7 @@ final class Upkeep {
     private final Host host;
     private final Queue<Replica> unscrubbed = new ArrayDeque<>();
     private long nextPassAt = FIRST_PASS_PULSES;
+    private long busyUntil;
     private boolean reading;
 
     Upkeep(Host host) {
@@ -34,6 +35,10 @@ final class Upkeep {
     }
 
     void onPulse(Collection<Replica> replicas) {
+        if (host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) < 1) {
+            busyUntil = host.pulse.now() + RETRY_PULSES;
+        }
+        host.machine.engine().noteLoop(host.pulse.now() < busyUntil);
         if (host.pulse.now() % RETRY_PULSES == 0
                 || (host.pressure.room() == Room.ROOM_BEING_MADE && host.pulse.isSecond())) {
             replicas.stream()

@@ -129,5 +129,8 @@ public interface Database extends AutoCloseable {
 
         /** While writes wait for merges, those don't rest. */
         default void hurryMerges(boolean hurry) {}
+
+        /** While the loop is busy, no merge starts only to drop dead rows. */
+        default void noteLoop(boolean busy) {}
     }
 }

@@ -24,6 +24,9 @@ final class Merger {
     /** With this many files the usual thread is held up, perhaps for hours. Two sales leave fewer than 20. */
     private static final int FILES_FOR_RELIEF = 32;
 
+    /** With this many files dead rows are dropped even while the loop is busy. */
+    private static final int FILES_TO_TIDY_WHILE_BUSY = 24;
+
     /** Keeps the relief thread from being held up in its turn. It merges this much in about a minute. */
     private static final long MOST_RELIEF_BYTES = 1L << 30;
 
@@ -196,6 +199,10 @@ final class Merger {
     /** These may run across a cut, which is then lost. That happens only when there is no room to seal. */
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
+        if (hasMergedAll() && merges.mayWait() && all.size() < FILES_TO_TIDY_WHILE_BUSY) {
+            // A backlog that drains would be rewritten each time that another fifth of the store has died.
+            return all.subList(0, MergePolicy.dueBySize(all, files.spareBytes()));
+        }
         boolean shortOfDisk = merges.isShortWith(0);
         int count = !hasMergedAll() && liveBytes(all) < files.spareBytes()
                 ? all.size()

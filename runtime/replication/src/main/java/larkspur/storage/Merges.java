@@ -12,6 +12,7 @@ public final class Merges {
     private final LongPredicate shortWith;
     final Set<Merger> mergers = ConcurrentHashMap.newKeySet();
     private volatile boolean awaited;
+    private volatile boolean loopIsBusy;
 
     /**
      * Each executor must run its tasks one after another.
@@ -39,6 +40,15 @@ public final class Merges {
 
     void setAwaited(boolean now) {
         awaited = now;
+    }
+
+    void setLoopBusy(boolean now) {
+        loopIsBusy = now;
+    }
+
+    /** Whether merges that only tidy up had better leave the core to the loop. */
+    boolean mayWait() {
+        return loopIsBusy && !awaited && !isShortWith(0);
     }
 
     boolean areAwaited() {

@@ -107,6 +107,11 @@ public final class SortedEngine implements Database.Engine {
     }
 
     @Override
+    public void noteLoop(boolean busy) {
+        merges.setLoopBusy(busy);
+    }
+
+    @Override
     public Position lastCheckpoint(String folder) {
         return Manifest.lastCheckpoint(disk, folder);
     }

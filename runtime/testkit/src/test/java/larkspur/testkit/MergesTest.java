@@ -189,6 +189,69 @@ class MergesTest {
         }
     }
 
+    @Test
+    void largeRowsOfAnEarlierRunGiveTheirSpaceBackThoughNoneIsSampled() {
+        try (Database database = open(disk)) {
+            insert(database, 2, 500 * KIB);
+            insert(database, 20_000, 10);
+        }
+        try (Database database = open(disk)) {
+            delete(database, 0, 2);
+            assertThat(disk.usedBytes()).isLessThan(1000 * KIB);
+            assertRowsFrom(database, 2);
+        }
+    }
+
+    @Test
+    void deadRowsWaitUntilTheLoopHasTimeToSpare() {
+        SortedEngine engine = new SortedEngine(disk, merges);
+        try (Database database = drainWhileBusy(engine)) {
+            engine.noteLoop(false);
+            database.retryMerges();
+            assertThat(files()).isEqualTo(1);
+            assertRowsFrom(database, 900);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a short disk", "waiting writes", "a purge"})
+    void aBusyLoopDelaysNoMergeThatIsNeededFor(String need) {
+        SortedEngine engine = new SortedEngine(disk, merges);
+        try (Database database = drainWhileBusy(engine)) {
+            shortOfDisk = need.equals("a short disk");
+            engine.hurryMerges(need.equals("waiting writes"));
+            if (need.equals("a purge")) {
+                database.mergeAll();
+            }
+            database.retryMerges();
+            assertThat(files()).isEqualTo(1);
+            assertRowsFrom(database, 900);
+        }
+    }
+
+    @Test
+    void filesStayFewThoughTheLoopIsAlwaysBusy() {
+        try (Database database = drainWhileBusy(new SortedEngine(disk, merges))) {
+            for (int checkpoint = 0; checkpoint < 100; checkpoint++) {
+                insert(database, 100, 10);
+                assertThat(files()).isLessThan(24);
+            }
+            assertThat(disk.usedBytes()).isLessThan(1000 * KIB);
+        }
+    }
+
+    /** Nine tenths of the rows die, and no merge follows. */
+    private Database drainWhileBusy(SortedEngine engine) {
+        engine.noteLoop(true);
+        Database database = engine.open(ROWS, () -> {});
+        insert(database, 1000, KIB);
+        for (int row = 0; row < 900; row += 300) {
+            delete(database, row, row + 300);
+        }
+        assertThat(files()).isEqualTo(4);
+        return database;
+    }
+
     /** One size fails in the file of rows, and the other only in the manifest. */
     @ParameterizedTest
     @ValueSource(ints = {KIB, 1})
