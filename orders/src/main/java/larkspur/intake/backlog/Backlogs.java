@@ -34,7 +34,7 @@ public final class Backlogs {
     private static final int TIMEOUT_WINDOW = 1024;
 
     /** In a round while the window is full, which passes alone can do. A shard then has ten rounds a second. */
-    private static final int FEWEST_TIMEOUTS = 5;
+    private static final int FEWEST_TIMEOUTS = 10;
 
     /** A round of timeouts can make up for so many, which is over 4,000 a second on a node. */
     private static final int MOST_NEWLY_WAITING = 50;

@@ -34,6 +34,11 @@ public record Call(Operation operation, Request request, CallKey key, int replay
             return operation.word();
         }
 
+        /** Whether it makes an effect anew that has just been undone, so that the subject has none until this call is answered. */
+        default boolean replacesAnEffect() {
+            return false;
+        }
+
         /** Whether the call must wait for the fence at every provider, and not only at its own. */
         default boolean needsBothFences(Operation operation) {
             return false;

@@ -10,11 +10,9 @@ import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Limits;
 import larkspur.simulators.v1.Call;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: waiting orders fall behind while a provider is at its capacity, or down. */
+/** Waiting orders keep up while a provider is at its capacity, or down. */
 class SlowWaitsTest {
     private static final int CUSTOMERS = 200;
     private static final Plan PLAN = Plan.scripted(
@@ -29,7 +27,6 @@ class SlowWaitsTest {
     private int orders;
 
     @Test
-    @ExpectedToFail(value = "A renewal's new hold waits behind all new orders", withExceptions = KnownFailure.class)
     void aRenewalThatHasVoidedItsHoldGetsANewOneDuringASale() {
         List<String> calls = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':100}");
@@ -53,11 +50,10 @@ class SlowWaitsTest {
             return duringTheSale;
         });
 
-        KnownFailure.of(() -> assertThat(calls).endsWith("void", "authorize"));
+        assertThat(calls).endsWith("void", "authorize");
     }
 
     @Test
-    @ExpectedToFail(value = "Held-up orders slow the timeouts to 50 a second", withExceptions = KnownFailure.class)
     void aNodeHandlesAHundredTimeoutsASecondInAnOutage() {
         long inFiveSeconds = BeyondARestoreTest.outcome(PLAN, Plant.NONE, shop -> {
             while (orders < 2500) {
@@ -81,7 +77,7 @@ class SlowWaitsTest {
             return left == 0 ? orders : overdue - left;
         });
 
-        KnownFailure.of(() -> assertThat(inFiveSeconds).isGreaterThan(450));
+        assertThat(inFiveSeconds).isGreaterThan(450);
     }
 
     private void sellForASecond(Shop shop) {

@@ -57,6 +57,10 @@ final class Lanes {
     }
 
     Lane laneOf(Task task) {
+        if (task.trouble.dueMillis() == 0 && task.call.request().replacesAnEffect()) {
+            // In any slower lane, the undos would outrun the calls that replace their effects.
+            return Lane.URGENT;
+        }
         Lane retryLane = task.trouble.retryLane();
         if (retryLane != null) {
             return retryLane;
@@ -93,8 +97,12 @@ final class Lanes {
         return next;
     }
 
+    /** A forward call that is urgent waits at the head of the first pair, since it is due before any retry. */
     private Pair pairOf(Task task) {
         Lane lane = laneOf(task);
+        if (forward && lane == Lane.URGENT) {
+            return pairs.getFirst();
+        }
         int index = 0;
         while (pairs.get(index).main.lane() != lane) {
             index++;

@@ -17,7 +17,7 @@ public interface Gate {
 
     /** Who is asking. Callers ask in this order, so it is also the order of priority. */
     enum Lane {
-        /** First attempts of undos and captures. */
+        /** First attempts of undos and captures, and of calls that replace what has just been undone. */
         URGENT,
         /** Calls that have failed once, or keep being throttled. Most are healthy, so they wait behind no call that is hopeless. */
         SECOND,
