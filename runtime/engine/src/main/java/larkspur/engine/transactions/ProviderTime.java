@@ -6,6 +6,11 @@ import com.google.protobuf.ByteString;
 public interface ProviderTime {
     long millis(ByteString subject);
 
+    /** No subject's time is later, once it is checked. */
+    default long latestMillis() {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether that provider has answered this node. Until then the time is an estimate. An answered look-up makes this true for good. */
     default boolean isChecked(ByteString subject) {
         return true;
