@@ -158,7 +158,7 @@ final class NodeProcess {
                 AotCache.makeWhenIdle(() -> loop.call(() -> loop.load().busyShare()));
             }
             StolenTime.reportTo(loop);
-            IdleCores.reportTo(cores -> loop.execute(() -> pace.noteIdleCores(cores)));
+            IdleCores.reportTo(cores -> loop.execute(() -> pace.noteCores(cores)));
             warmUp.useSpareTime(running.disk, () -> loop.call(running.opening::isInDemand));
             if (admission.isPresent()) {
                 admission

@@ -3,6 +3,7 @@ package larkspur.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import larkspur.transport.Pace.Cores;
 import org.junit.jupiter.api.Test;
 
 class IdleCoresTest {
@@ -21,18 +22,18 @@ class IdleCoresTest {
 
     @Test
     void onlyTheNodesCoresCountAndStolenTimeIsNotIdle() {
-        assertThat(idleOf("\t1")).isEqualTo(0.25);
-        assertThat(idleOf("1-2")).isEqualTo(0.75);
-        assertThat(idleOf("0,2-63")).isEqualTo(1.5);
+        assertThat(idleOf("\t1")).isEqualTo(new Cores(0.25, 0.25));
+        assertThat(idleOf("1-2")).isEqualTo(new Cores(0.75, 0.125));
+        assertThat(idleOf("0,2-63")).isEqualTo(new Cores(1.5, 0));
     }
 
     @Test
     void countersThatSayNothingLeaveACoreIdle() {
-        assertThat(idleOf("7")).isEqualTo(1);
-        assertThat(new IdleCores("1").after(List.of())).isEqualTo(1);
+        assertThat(idleOf("7")).isEqualTo(Cores.IDLE);
+        assertThat(new IdleCores("1").after(List.of())).isEqualTo(Cores.IDLE);
     }
 
-    private static double idleOf(String allowed) {
+    private static Cores idleOf(String allowed) {
         IdleCores cores = new IdleCores(allowed);
         var _ = cores.after(BEFORE);
         return cores.after(AFTER);

@@ -18,7 +18,10 @@ public final class Pace {
     private static final Duration MOST_FOR_AN_ACCEPT = Duration.ofMillis(35);
 
     /** A core that has less than this to spare in each period is slow to catch up after a stall, which costs more than a longer tick. */
-    private static final Duration IDLE_IN_A_PERIOD = Duration.ofMillis(3);
+    private static final Duration IDLE_IN_A_PERIOD = Duration.ofMillis(2);
+
+    /** It is to spare this much more, times the kernel's share. That goes to packets and syncs, so a longer tick saves most where it is high. */
+    private static final Duration IDLE_FOR_THE_KERNEL = Duration.ofMillis(10);
 
     /** Fewer orders leave the core mostly idle, and may come from callers who each wait for their answer. */
     private static final double ORDERS_A_SECOND_FOR_LONGEST = 2000;
@@ -32,11 +35,21 @@ public final class Pace {
     /** Many ticks, so that the period is steady, and yet short against a step in the load. */
     private static final Duration MEMORY = Duration.ofMillis(200);
 
+    /**
+     * What has lately become of the cores that the node may use.
+     *
+     * @param idle how many were left, whoever took the rest
+     * @param kernelShare of all their time
+     */
+    public record Cores(double idle, double kernelShare) {
+        public static final Cores IDLE = new Cores(1, 0);
+    }
+
     private long requests;
     private long requestsBefore;
     private double requestsANanosecond;
     private long lastNanos = System.nanoTime();
-    private double idleCores = 1;
+    private Cores cores = Cores.IDLE;
     private long affordedNanos;
 
     /** Call it on the loop, for each request of a client. */
@@ -49,9 +62,9 @@ public final class Pace {
         return requests;
     }
 
-    /** How much CPU was left lately on the cores that the node may use, whoever took the rest. Call it on the loop. */
-    public void noteIdleCores(double cores) {
-        idleCores = cores;
+    /** Call it on the loop. */
+    public void noteCores(Cores recent) {
+        cores = recent;
     }
 
     /** The node's recent orders, and how long the slowest hundredth took from being read to being answered. Call it on the loop. */
@@ -74,8 +87,9 @@ public final class Pace {
     }
 
     private long mostNanos(double busyShare) {
-        double idleShare = Math.clamp(1 - busyShare, 0, idleCores);
-        long neededNanos = (long) (IDLE_IN_A_PERIOD.toNanos() / idleShare);
+        double idleShare = Math.clamp(1 - busyShare, 0, cores.idle);
+        double idleNanos = IDLE_IN_A_PERIOD.toNanos() + cores.kernelShare * IDLE_FOR_THE_KERNEL.toNanos();
+        long neededNanos = (long) (idleNanos / idleShare);
         return Math.clamp(Math.max(neededNanos, affordedNanos), USUAL.toNanos(), LONGEST.toNanos());
     }
 }

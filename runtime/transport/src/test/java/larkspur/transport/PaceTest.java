@@ -23,15 +23,23 @@ class PaceTest {
     @Test
     void ticksGrowWithTheBusyShareUpToALimit() {
         assertThat(periodAfter(0, 0.55)).isEqualTo(Duration.ofMillis(10));
-        assertThat(periodAfter(2000, 0.75)).isEqualTo(Duration.ofMillis(12));
+        assertThat(periodAfter(2000, 0.875)).isEqualTo(Duration.ofMillis(16));
         assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(20));
     }
 
     @Test
     void aCoreThatOthersFillGetsLongTicksButAnIdleNodeOnItNoWait() {
-        pace.noteIdleCores(0.1);
+        pace.noteCores(new Pace.Cores(0.1, 0));
         assertThat(periodAfter(8000, 0.4)).isEqualTo(Duration.ofMillis(20));
         assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
+    }
+
+    @Test
+    void dearPacketsMakeTicksGrowSooner() {
+        pace.noteCores(new Pace.Cores(0.25, 0.1));
+        assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(12));
+        pace.noteCores(new Pace.Cores(0.25, 0.25));
+        assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(18));
     }
 
     @Test
