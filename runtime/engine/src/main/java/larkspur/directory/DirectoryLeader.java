@@ -70,7 +70,8 @@ final class DirectoryLeader implements Store.Leader {
     private final Map<Integer, Release> releases = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
-    private final HotShards hotShards = new HotShards();
+    private final Traffic traffic = new Traffic();
+    private final HotShards hotShards = new HotShards(traffic);
     private final HotGroups hot = new HotGroups();
     private final Set<GroupId> slight = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
@@ -134,7 +135,7 @@ final class DirectoryLeader implements Store.Leader {
         roll.hear(node);
         versions.put(node, version);
         lastHeartbeats.put(node, heartbeat);
-        hotShards.hear(node, heartbeat, loop.nanoTime());
+        traffic.hear(node, heartbeat, loop.nanoTime());
         releases.put(node, heartbeat.getRelease());
         awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
         awaitingSilence.remove(node);
@@ -306,16 +307,20 @@ final class DirectoryLeader implements Store.Leader {
     }
 
     private void splitHotShard() {
-        hotShards.wanted(clusterMap.shardMap(), clusterMap.activeNodes()).ifPresent(shards -> {
-            if (shards > clusterMap.splitting().getWanted()
-                    && Splits.refusalOf(clusterMap, shards).isEmpty()) {
-                LOG.info(
-                        "Splitting to {} shards, since shard {} stays hot",
-                        shards,
-                        clusterMap.shardMap().parentOf(shards - 1));
-                ledger.put(clusterMap.splitting().toBuilder().setWanted(shards).build());
-            }
-        });
+        hotShards
+                .review(clusterMap.shardMap(), clusterMap.activeNodes(), roll.period())
+                .ifPresent(shards -> {
+                    if (shards > clusterMap.splitting().getWanted()
+                            && Splits.refusalOf(clusterMap, shards).isEmpty()) {
+                        LOG.info(
+                                "Splitting to {} shards, since shard {} stays hot",
+                                shards,
+                                clusterMap.shardMap().parentOf(shards - 1));
+                        ledger.put(clusterMap.splitting().toBuilder()
+                                .setWanted(shards)
+                                .build());
+                    }
+                });
     }
 
     private void review() {
@@ -325,6 +330,7 @@ final class DirectoryLeader implements Store.Leader {
         roll.review();
         callTheRoll();
         callOnTheSilent();
+        traffic.keepOnly(roll::isPresent);
         splitHotShard();
         reviewSplits();
         // The first time, every node has reported, and nothing has been moved yet.

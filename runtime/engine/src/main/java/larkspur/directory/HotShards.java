@@ -1,29 +1,38 @@
 package larkspur.directory;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
-import larkspur.directory.v1.Heartbeat;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import larkspur.platform.ShardMap;
 
 /**
- * Finds a shard that a split would relieve: it has for seconds had far more requests than the others, its leader is busy, and both halves
- * of its buckets have their part in that. One hot customer would end up alone in a shard that was as hot. See journal/leads-by-load.md.
+ * Finds a shard that a split would relieve: it has for long had far more requests than the others, its leader is busy while most nodes have
+ * room, and both halves of its buckets have their part in that. One hot customer would end up alone in a shard that was as hot.
+ * See journal/leads-by-load.md.
  */
 final class HotShards {
     private static final double BUSY = 0.7;
 
+    /** A busier node could not lead half of a hot shard. And if it sheds, its own shards look cooler than they are. */
+    private static final double ROOMY = 0.6;
+
     /** Times the requests of the median of the other shards. A shard that is next to be split has twice those of a half anyway. */
     private static final int HOT = 3;
 
-    /** A loop that is busy with fewer has some other reason. */
-    private static final int LEAST_PER_SECOND = 1000;
+    /** Times one node's equal part of all requests. Moving leads can even out a smaller shard, and splits would never end its heat, since they halve the others too. */
+    private static final double TOO_MUCH_FOR_A_NODE = 1.25;
 
     private static final double LEAST_PART_OF_A_HALF = 0.25;
 
-    /** Shards can't be merged again. Its leader's other groups have left by then, which may be enough. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    /** Shards can't be merged again, so the heat must last this long, and longer for each shard that the split adds. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration PATIENCE_PER_SHARD = Duration.ofSeconds(5);
+
+    /** After a split, the halves must first have had the time to move apart and to work off their queues. */
+    private static final Duration PAUSE_AFTER_A_SPLIT = Duration.ofMinutes(1);
 
     /** Each shard costs its nodes some CPU, however little it does. */
     private static final int MOST_FOR_A_NODE = 16;
@@ -31,61 +40,62 @@ final class HotShards {
     /** The shards before the hot one split too, and for good. In a large cluster that would cost far more than one hot shard does. */
     private static final int MOST_AT_ONCE = 16;
 
-    /** Heartbeats also come out of turn, and a shorter time shows no rate. */
-    private static final Duration SHORTEST_SPAN = Duration.ofMillis(700);
-
-    /** @param hotSince when it was last not hot */
-    private record Reading(int leader, Heartbeat.Requests counts, long atNanos, double perSecond, long hotSince) {}
-
-    private final Map<Integer, Reading> readings = new HashMap<>();
+    private final Traffic traffic;
+    private final Spells heat = new Spells(patience(MOST_AT_ONCE));
     private int shardCount;
+    private Duration sinceSplit = PAUSE_AFTER_A_SPLIT;
 
-    void hear(int node, Heartbeat heartbeat, long nowNanos) {
-        heartbeat.getRequestsList().forEach(counts -> hear(node, counts, heartbeat.getBusyShare() > BUSY, nowNanos));
+    HotShards(Traffic traffic) {
+        this.traffic = traffic;
     }
 
-    /** How many shards it takes for a hot one to be split. Shards split in the order of their numbers, so those before it must too. */
-    OptionalInt wanted(ShardMap shards, int nodes) {
-        if (shards.count() != shardCount) {
-            shardCount = shards.count();
-            readings.clear();
+    /**
+     * How many shards it takes for a hot one to be split. Shards split in the order of their numbers, so those before it must too.
+     *
+     * @param elapsed since the last call
+     */
+    OptionalInt review(ShardMap shards, int nodes, Duration elapsed) {
+        sinceSplit = shardCount > 0 && shards.count() != shardCount ? Duration.ZERO : sinceSplit.plus(elapsed);
+        shardCount = shards.count();
+        if (sinceSplit.compareTo(PAUSE_AFTER_A_SPLIT) < 0) {
+            IntStream.range(0, shardCount).forEach(heat::end);
+            return OptionalInt.empty();
         }
-        // Moving leads can even out a smaller shard. And its heat would never end, since splits halve the others too.
-        double partOfANode =
-                readings.values().stream().mapToDouble(Reading::perSecond).sum() / nodes;
-        return readings.entrySet().stream()
-                .filter(each -> each.getValue().perSecond > partOfANode)
-                .filter(each -> each.getKey() < shards.count()
-                        && each.getValue().atNanos - each.getValue().hotSince >= PATIENCE.toNanos())
-                .mapToInt(each -> shards.rangeOf(each.getKey()).nextChild() + 1)
-                .filter(count -> count <= Math.min(MOST_FOR_A_NODE * nodes, shards.count() + MOST_AT_ONCE))
-                .min();
-    }
-
-    private void hear(int node, Heartbeat.Requests counts, boolean busy, long now) {
-        int shard = counts.getShard();
-        Reading last = readings.get(shard);
-        if (last == null || last.leader != node || counts.getLowerHalf() < last.counts.getLowerHalf()) {
-            readings.put(shard, new Reading(node, counts, now, last == null ? 0 : last.perSecond, now));
-        } else if (now - last.atNanos >= SHORTEST_SPAN.toNanos()) {
-            double lower = (double) (counts.getLowerHalf() - last.counts.getLowerHalf());
-            double upper = (double) (counts.getUpperHalf() - last.counts.getUpperHalf());
-            double perSecond = (lower + upper) * 1e9 / (now - last.atNanos);
-            boolean hot = busy
-                    && Math.min(lower, upper) >= LEAST_PART_OF_A_HALF * (lower + upper)
-                    && perSecond >= LEAST_PER_SECOND
-                    && perSecond >= HOT * usualPerSecondBeside(shard);
-            readings.put(shard, new Reading(node, counts, now, perSecond, hot ? last.hotSince : now));
+        double partOfANode = traffic.shards().values().stream()
+                        .mapToDouble(Traffic.Shard::perSecond)
+                        .sum()
+                / nodes;
+        int most = Math.min(MOST_FOR_A_NODE * nodes, shardCount + MOST_AT_ONCE);
+        IntStream.Builder counts = IntStream.builder();
+        for (int shard = 0; shard < shardCount; shard++) {
+            int count = shards.rangeOf(shard).nextChild() + 1;
+            Duration hotFor = heat.note(shard, isHot(shard, partOfANode), elapsed);
+            if (count <= most && hotFor.compareTo(patience(count - shardCount)) >= 0) {
+                counts.add(count);
+            }
         }
+        return counts.build().min();
     }
 
-    /** A cluster with one shard has it by its operator's choice. */
-    private double usualPerSecondBeside(int shard) {
-        double[] others = readings.entrySet().stream()
-                .filter(each -> each.getKey() != shard)
-                .mapToDouble(each -> each.getValue().perSecond)
-                .sorted()
-                .toArray();
-        return others.length == 0 ? Double.POSITIVE_INFINITY : others[others.length / 2];
+    private static Duration patience(int addedShards) {
+        return PATIENCE.plus(PATIENCE_PER_SHARD.multipliedBy(addedShards));
+    }
+
+    /** A cluster's only shard never is, since that is its operator's choice. */
+    private boolean isHot(int number, double partOfANode) {
+        Traffic.Shard shard = traffic.shards().get(number);
+        return shard != null
+                && shard.perSecond() > TOO_MUCH_FOR_A_NODE * partOfANode
+                && shard.perSecond() >= Traffic.LEAST_PER_SECOND
+                && shard.lesserHalf() >= LEAST_PART_OF_A_HALF
+                && traffic.busyShares().getOrDefault(shard.leader(), 0.0) > BUSY
+                && medianBeside(shard.leader(), traffic.busyShares(), share -> share) <= ROOMY
+                && shard.perSecond() >= HOT * medianBeside(number, traffic.shards(), Traffic.Shard::perSecond);
+    }
+
+    private static <T> double medianBeside(int key, Map<Integer, T> all, ToDoubleFunction<T> figure) {
+        return Traffic.median(all.entrySet().stream()
+                .filter(each -> each.getKey() != key)
+                .mapToDouble(each -> figure.applyAsDouble(each.getValue())));
     }
 }
