@@ -1,5 +1,6 @@
 package larkspur.adapter;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +27,25 @@ import org.jspecify.annotations.Nullable;
 /** A real PostgreSQL in a temporary folder, on loopback. Tests that need one are skipped where it is not installed. */
 public final class Postgres implements AutoCloseable {
     private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
+
+    /**
+     * A dump drops its tables in another order than a running adapter locks them, which would be a deadlock. So a restore first takes every lock,
+     * and gives all back whenever it has to wait for one.
+     */
+    private static final String LOCK_EVERYTHING = """
+            DO $$ BEGIN
+                LOOP
+                    BEGIN
+                        SET LOCAL lock_timeout = '50ms';
+                        ALTER SEQUENCE renewals NO CYCLE;
+                        EXECUTE (SELECT 'LOCK ' || string_agg(tablename, ', ') FROM pg_tables WHERE schemaname = 'public');
+                        SET LOCAL lock_timeout = 0;
+                        RETURN;
+                    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+                        PERFORM pg_sleep(0.05);
+                    END;
+                END LOOP;
+            END $$""";
 
     private final Path bin;
     private final Path dir;
@@ -55,9 +76,7 @@ public final class Postgres implements AutoCloseable {
                     "--checkpoint=fast",
                     "--no-sync");
         }
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-            port = "" + free.getLocalPort();
-        }
+        port = "" + reservePort();
         start();
     }
 
@@ -75,7 +94,14 @@ public final class Postgres implements AutoCloseable {
     }
 
     public void restore(String url) throws IOException {
-        run("psql", "--single-transaction", "--set=ON_ERROR_STOP=1", "--file=dump", url.substring("jdbc:".length()));
+        run(
+                "psql",
+                "--single-transaction",
+                "--set=ON_ERROR_STOP=1",
+                "--quiet",
+                "--command=" + LOCK_EVERYTHING,
+                "--file=dump",
+                url.substring("jdbc:".length()));
     }
 
     String urlOf(String database) {
@@ -125,8 +151,22 @@ public final class Postgres implements AutoCloseable {
     }
 
     private void run(String program, String... arguments) throws IOException {
-        int exitCode = command(program, arguments).start().onExit().join().exitValue();
-        assertThat(exitCode).as(Files.readString(dir.resolve("log"))).isZero();
+        Process process = command(program, arguments)
+                .redirectOutput(ProcessBuilder.Redirect.PIPE)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.onExit().join().exitValue())
+                .as("%s: %s", program, output)
+                .isZero();
+    }
+
+    /** The closed connection lingers for a minute, during which the system gives the port only to a server that names it. */
+    private static int reservePort() throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                var _ = new Socket(free.getInetAddress(), free.getLocalPort())) {
+            free.accept().close();
+            return free.getLocalPort();
+        }
     }
 
     /** PostgreSQL refuses to run as root. */

@@ -182,10 +182,11 @@ class RestoredDatabaseTest extends StripeFixture {
         stripe.beforeNextAnswer("list", release::join);
         long before = stripe.count("list");
         Thread.startVirtualThread(() -> {
-            await().until(() -> adapter.database
-                            .query("SELECT FROM keys WHERE state = 'open'", _ -> true)
-                            .size()
-                    == 20);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> adapter.database
+                                    .query("SELECT FROM keys WHERE state = 'open'", _ -> true)
+                                    .size()
+                            == 20);
             release.complete(null);
         });
 
@@ -391,6 +392,24 @@ class RestoredDatabaseTest extends StripeFixture {
         passTheMarkAndRestore(1);
 
         assertThat(lookUp().findValuesAsString("result")).containsExactly("declined", "authorized");
+    }
+
+    /** Nodes renew their leases all the time, and a renewal locks its tables in another order than a dump drops them. */
+    @Test
+    void restoresSucceedBesideRenewals() {
+        String fence = "00000000-00000001-5be1c0de93f27a10";
+        String leases = "'leases':[{'caller':'shard','position':'" + fence + "-00000002-00000000000004d2'}]";
+        adapter.post("fence", "none", "'caller':'shard','fence':'" + fence + "','replaces':[''],'up_to':''");
+        dump();
+
+        var restores = CompletableFuture.runAsync(
+                () -> IntStream.range(0, 20).forEach(_ -> restore()), Thread::startVirtualThread);
+        while (!restores.isDone()) {
+            adapter.post("leases", "none", leases);
+        }
+
+        restores.join();
+        assertThat(adapter.post("leases", "none", leases).status()).isEqualTo(200);
     }
 
     private JsonNode lookUp() {

@@ -148,8 +148,11 @@ class Http2InteropTest {
         return process;
     }
 
+    /** The closed connection lingers for a minute, during which the system gives the port only to a server that names it. */
     private static int freePort() throws IOException {
-        try (ServerSocket socket = Rig.listen()) {
+        try (ServerSocket socket = Rig.listen();
+                var _ = Rig.connect(socket.getLocalPort())) {
+            socket.accept().close();
             return socket.getLocalPort();
         }
     }
