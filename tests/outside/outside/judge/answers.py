@@ -305,8 +305,11 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def _may_have_lost_its_address(evidence: Evidence, call: Call) -> bool:
+    """A restore can take an address only if an amendment of this order was sent before it."""
+    first = min(other.start for other in evidence.calls["amend"] if other.order == call.order)
     erased = any(other.customer == call.customer and other.start < call.end for other in evidence.calls["erase"])
-    return erased or any(restore.restored_at < call.end for restore in evidence.record.restores)
+    restored = any(first < restore.restored_at < call.end for restore in evidence.record.restores)
+    return erased or restored
 
 
 def _could_be_its_own(call: Call) -> bool:

@@ -51,6 +51,11 @@ enum Bugs implements Plant {
         }
 
         @Override
+        public Stores stores(Stores stores) {
+            return control().stores(stores);
+        }
+
+        @Override
         Plant control() {
             return new Plant() {
                 // The true answers would still make a start that has not passed its check give way to the last copy.
@@ -71,20 +76,20 @@ enum Bugs implements Plant {
                 public HttpClient providerClient(HttpClient client, Loop loop) {
                     return RecoveryBugs.FENCE_THAT_IGNORES_LATER_CALLS.providerClient(client, loop);
                 }
-            };
-        }
 
-        // On an empty disk the hold would wait for the same peers.
-        @Override
-        public Stores stores(Stores stores) {
-            return new TappedStores(stores) {
+                // On an empty disk the hold would wait for the same peers.
                 @Override
-                public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
-                    stores.place(id, assignment, onLeading);
+                public Stores stores(Stores stores) {
+                    return new TappedStores(stores) {
+                        @Override
+                        public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+                            stores.place(id, assignment, onLeading);
+                        }
+
+                        @Override
+                        public void holdGates(boolean held) {}
+                    };
                 }
-
-                @Override
-                public void holdGates(boolean held) {}
             };
         }
     },

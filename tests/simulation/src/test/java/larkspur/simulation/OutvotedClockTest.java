@@ -29,10 +29,17 @@ class OutvotedClockTest {
     }
 
     enum Wrong {
-        BEHIND_AT_THE_END,
-        AHEAD_SINCE_A_STEP,
-        BEHIND_SINCE_THE_START,
-        AHEAD_SINCE_THE_START
+        BEHIND_AT_THE_END(0),
+        AHEAD_SINCE_A_STEP(1),
+        BEHIND_SINCE_THE_START(-1),
+        AHEAD_SINCE_THE_START(1);
+
+        /** How far the nodes' clocks are ahead at the time that the restore is given. */
+        final int hours;
+
+        Wrong(int hours) {
+            this.hours = hours;
+        }
     }
 
     /** How many of five orders from before that time, and of five from 35 s after it, the restore has taken from the backup. */
@@ -46,18 +53,21 @@ class OutvotedClockTest {
     @EnumSource
     void twoRightClocksOutvoteTheNodes(Wrong wrong) {
         assertThat(restored(Warehouse.RIGHT, wrong)).isEqualTo(AS_ASKED);
+        BackupTest.assertDoubted(doubts, wrong.hours);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"BEHIND_AT_THE_END", "AHEAD_SINCE_A_STEP"})
     void oneRightClockOutvotesAStep(Wrong wrong) {
         assertThat(restored(Warehouse.UNDATED, wrong)).isEqualTo(AS_ASKED);
+        BackupTest.assertDoubted(doubts, wrong.hours);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"BEHIND_AT_THE_END", "AHEAD_SINCE_A_STEP"})
     void oneRightClockOutlastsAStepOfTheOtherTwo(Wrong wrong) {
         assertThat(restored(Warehouse.SHARED, wrong)).isEqualTo(AS_ASKED);
+        BackupTest.assertDoubted(doubts, wrong.hours);
     }
 
     @ParameterizedTest
@@ -131,7 +141,7 @@ class OutvotedClockTest {
             }
             BackupTest.turnOn(shop, Duration.ofDays(7), false);
             if (wrong != Wrong.BEHIND_AT_THE_END) {
-                stepClocks(shop, wrong == Wrong.BEHIND_SINCE_THE_START ? -1 : 1);
+                stepClocks(shop, wrong.hours);
             }
             if (wrong == Wrong.BEHIND_SINCE_THE_START || wrong == Wrong.AHEAD_SINCE_THE_START) {
                 shop.world.fleet.restartAll();
