@@ -26,6 +26,7 @@ final class Call {
 
     private final Exchange exchange;
     private final RequestMetrics metrics;
+    private final Refusals refusals;
     private final RandomGenerator random;
     private final long startNanos;
     private String metricName = RequestMetrics.UNROUTED;
@@ -45,6 +46,7 @@ final class Call {
     private @Nullable RunningSpan span;
     private StaffTokens.@Nullable Member member;
     private long heldNanos;
+    private Duration pauseBefore = Duration.ZERO;
     private @Nullable Runnable lastCheck;
     private @Nullable String customer;
     private @Nullable MemoryBudget budget;
@@ -52,7 +54,8 @@ final class Call {
     private int heldBytes;
     private boolean answered;
 
-    Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
+    Call(Exchange exchange, RequestMetrics metrics, Refusals refusals, RandomGenerator random) {
+        this.refusals = refusals;
         this.exchange = exchange;
         this.metrics = metrics;
         this.random = random;
@@ -201,13 +204,22 @@ final class Call {
         return abandoned;
     }
 
-    /** How long it has waited for its key to be checked. */
+    /** How long it has waited for the loop, and for its key to be checked. */
     long heldNanos() {
         return heldNanos;
     }
 
     void addHeld(long nanos) {
         heldNanos += nanos;
+    }
+
+    /** How long it may have lain in its socket, if it had to wait afterwards. */
+    Duration pauseBefore() {
+        return pauseBefore;
+    }
+
+    void notePauseBefore(Duration pause) {
+        pauseBefore = pause;
     }
 
     Headers headers() {
@@ -242,6 +254,11 @@ final class Call {
             customer = Customers.check(path.get(customerIndex));
         }
         return customer;
+    }
+
+    /** It checks nothing. A request that names no customer is like no other. */
+    int hashOfCustomer() {
+        return customerIndex < 0 ? random.nextInt() : path.get(customerIndex).hashCode();
     }
 
     /** The name of a wait, which comes two segments after its order's id. */
@@ -325,19 +342,26 @@ final class Call {
     }
 
     /** Only for a request of which nothing has been done. */
+    void shed() {
+        shed(refusals.spell());
+    }
+
+    /** The same, where it is known for how long its kind has been turned away. */
     void shed(Duration overloadedFor) {
-        respond(Problem.shed(overloadedFor, random));
+        refusals.send(exchange, endWith(Problem.shed(overloadedFor, random)), startNanos);
     }
 
     void respond(HttpResponse response) {
-        if (failsLastCheck()) {
-            return;
+        if (!failsLastCheck()) {
+            exchange.respond(endWith(response));
         }
+    }
+
+    private HttpResponse endWith(HttpResponse response) {
         end(response.status());
-        exchange.respond(
-                added == null
-                        ? response
-                        : new HttpResponse(response.status(), response.headers().with(added), response.body()));
+        return added == null
+                ? response
+                : new HttpResponse(response.status(), response.headers().with(added), response.body());
     }
 
     void respond(int status, Headers headers, JsonBuffer body) {

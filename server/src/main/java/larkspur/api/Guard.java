@@ -64,10 +64,10 @@ final class Guard {
         if (isLastStorefronts(authorization) && access != Access.OPERATOR) {
             return;
         }
-        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+        if (authorization == null || !isBearer(authorization)) {
             throw unauthorized("unauthorized", "Send a key as Authorization: Bearer KEY.", "");
         }
-        String credential = authorization.substring(SCHEME.length()).trim();
+        String credential = credentialOf(authorization);
         byte[] given = credential.getBytes(ISO_8859_1);
         // The storefront comes first, since it sends nearly every request. The time tells a caller only its own role.
         if (isAmong(given, storefront)) {
@@ -95,6 +95,27 @@ final class Guard {
             throw unlessInDoubt(
                     route, rejected("unauthorized", "The key in Authorization is not one of this cluster's."));
         }
+    }
+
+    /** Whether it has come with the storefront's key or the operator's. That takes far less time to tell than a token's check. */
+    boolean hasKey(Call call) {
+        String authorization = call.headers().get("authorization");
+        if (isLastStorefronts(authorization)) {
+            return true;
+        }
+        if (authorization == null || !isBearer(authorization)) {
+            return false;
+        }
+        byte[] given = credentialOf(authorization).getBytes(ISO_8859_1);
+        return isAmong(given, storefront) || isAmong(given, operator);
+    }
+
+    private static boolean isBearer(String authorization) {
+        return authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+    }
+
+    private static String credentialOf(String authorization) {
+        return authorization.substring(SCHEME.length()).trim();
     }
 
     private static void checkStaff(Call call, Route route, StaffTokens.Member member) {

@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import static java.util.Objects.requireNonNull;
 import static larkspur.api.Access.ANYONE;
 import static larkspur.api.Access.EITHER_KEY;
 import static larkspur.api.Access.KEY_OR_TOKEN;
@@ -15,14 +16,18 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.RequestQueue;
 import larkspur.tracing.Tracing;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
@@ -42,7 +47,19 @@ public final class HttpApi implements HttpHandler {
     /** The same for an action on one order, which keeps nothing of what it asks the other shards. */
     private static final int ASKING_BYTES = 16 << 10;
 
+    /** How long a request may wait for the loop. With the 3 s that it may then wait for a leader, it is answered before a try is given up. */
+    private static final Duration PATIENCE_IN_QUEUE = Duration.ofSeconds(2);
+
+    /** Against any other route that has a crowd. */
+    private static final int WEIGHT_OF_ORDERS = 2;
+
     private final MemoryBudget budget;
+    private final Refusals refusals;
+    private final Map<Route, RequestQueue.Lane> lanesOfKeys = new IdentityHashMap<>();
+
+    /** Anybody may send a false token through a proxy, so tokens wait apart. */
+    private final Map<Route, RequestQueue.Lane> lanesOfTokens = new IdentityHashMap<>();
+
     private final InstantSource clock;
     private Guard guard;
     private @Nullable Tracing tracing;
@@ -68,6 +85,7 @@ public final class HttpApi implements HttpHandler {
         this.guard = new Guard(AcceptedKeys.of(keys), clock);
         this.budget = cluster.budget();
         this.random = random;
+        this.refusals = new Refusals(loop, budget);
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
         this.departure = new Departure(loop);
@@ -155,6 +173,12 @@ public final class HttpApi implements HttpHandler {
             routes.add(post(jobs.path + "/{id}/stop", OPERATOR, jobs::stop));
         }
         this.router = new Router(routes);
+        RequestQueue queue = cluster.queue();
+        for (Route route : routes) {
+            lanesOfKeys.put(
+                    route, queue.newLane(route.access() == STOREFRONT ? WEIGHT_OF_ORDERS : 1, PATIENCE_IN_QUEUE));
+            lanesOfTokens.put(route, queue.newLane(1, PATIENCE_IN_QUEUE));
+        }
     }
 
     /** Call it on the loop. */
@@ -185,46 +209,66 @@ public final class HttpApi implements HttpHandler {
 
     @Override
     public void handle(Exchange exchange) {
-        handle(exchange, new Call(exchange, metrics, random));
+        handle(exchange, new Call(exchange, metrics, refusals, random));
     }
 
     private void handle(Exchange exchange, Call call) {
+        run(exchange, call, () -> receive(exchange, call));
+    }
+
+    /** Does no more than it takes to find the request's lane, since all of that is spent on a refusal too. */
+    private Runnable receive(Exchange exchange, Call call) {
+        if (AllowedOrigins.isPreflight(exchange.request())) {
+            HttpResponse answer = origins.answerPreflight(exchange.request(), router);
+            return () -> call.respond(answer);
+        }
+        Route route = call.find(router);
+        origins.share(call, route);
+        if (route.access() == ANYONE) {
+            return prepare(call, route);
+        }
+        // Only a connection that has shown a valid key or token may add to the queue. The server paces the others.
+        boolean isChecked = !exchange.isVouchedFor();
+        if (isChecked) {
+            guard.check(call, route);
+            exchange.vouch();
+        }
+        RequestQueue.Lane lane = requireNonNull((guard.hasKey(call) ? lanesOfKeys : lanesOfTokens).get(route));
+        return () -> lane.submit(new Arrival(exchange, call, route, isChecked));
+    }
+
+    /** For a request that the guard has let through. */
+    private Runnable prepare(Call call, Route route) {
+        guard.checkFreshness(call, route);
+        if (tracing != null && tracing.isOn() && route.access() != ANYONE && !call.isCustomers()) {
+            call.trace(tracing, route);
+        }
+        call.readQuery(route);
+        if (route.access() != STOREFRONT && !route.method().equals("GET") && features.has(Feature.NAMED_STAFF)) {
+            call.recordAuthor();
+        }
+        if (call.waits()) {
+            // Its key may be removed, its token expire, or this node lose touch, while it waits.
+            call.checkBeforeAnswer(() -> {
+                guard.check(call, route);
+                guard.checkFreshness(call, route);
+            });
+        }
+        if (route.access() != Access.ANYONE && !charge(call, route)) {
+            return call::shed;
+        }
+        Runnable endpoint = route.endpoint().prepare(call);
+        if (route.access() != Access.ANYONE) {
+            call.refuseUnreadBody();
+        }
+        return route.method().equals("GET") ? endpoint : () -> lateWrites.run(call, endpoint);
+    }
+
+    /** Runs a step that only reads input, and then the work that it returns, or else answers what is wrong. */
+    private void run(Exchange exchange, Call call, Supplier<Runnable> reading) {
         Runnable work;
         try {
-            if (AllowedOrigins.isPreflight(exchange.request())) {
-                call.respond(origins.answerPreflight(exchange.request(), router));
-                return;
-            }
-            Route route = call.find(router);
-            origins.share(call, route);
-            guard.check(call, route);
-            if (route.access() != Access.ANYONE) {
-                exchange.vouch();
-            }
-            guard.checkFreshness(call, route);
-            if (tracing != null && tracing.isOn() && route.access() != ANYONE && !call.isCustomers()) {
-                call.trace(tracing, route);
-            }
-            call.readQuery(route);
-            if (route.access() != STOREFRONT && !route.method().equals("GET") && features.has(Feature.NAMED_STAFF)) {
-                call.recordAuthor();
-            }
-            if (call.waits()) {
-                // Its key may be removed, its token expire, or this node lose touch, while it waits.
-                call.checkBeforeAnswer(() -> {
-                    guard.check(call, route);
-                    guard.checkFreshness(call, route);
-                });
-            }
-            if (route.access() != Access.ANYONE && !charge(call, route)) {
-                call.shed(Duration.ZERO);
-                return;
-            }
-            Runnable endpoint = route.endpoint().prepare(call);
-            if (route.access() != Access.ANYONE) {
-                call.refuseUnreadBody();
-            }
-            work = route.method().equals("GET") ? endpoint : () -> lateWrites.run(call, endpoint);
+            work = reading.get();
         } catch (Guard.InDoubt doubt) {
             work = () ->
                     keyWait.hold(call, Problem.unavailable(doubt.reason).notExecuted(), () -> handle(exchange, call));
@@ -268,6 +312,62 @@ public final class HttpApi implements HttpHandler {
             return in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A request on its way through the node's queue. */
+    private final class Arrival implements RequestQueue.Request, Supplier<Runnable> {
+        private final Exchange exchange;
+        private final Call call;
+        private final Route route;
+        private boolean isChecked;
+
+        Arrival(Exchange exchange, Call call, Route route, boolean isChecked) {
+            this.exchange = exchange;
+            this.call = call;
+            this.route = route;
+            this.isChecked = isChecked;
+        }
+
+        @Override
+        public int sender() {
+            return call.hashOfCustomer();
+        }
+
+        @Override
+        public int bytes() {
+            return call.weightBytes();
+        }
+
+        @Override
+        public void beginWaiting() {
+            // Its key may be removed meanwhile.
+            isChecked = false;
+            lateWrites.noteArrival(call);
+        }
+
+        @Override
+        public boolean isGone() {
+            return call.isAbandoned();
+        }
+
+        @Override
+        public void serve(long waitedNanos) {
+            call.addHeld(waitedNanos);
+            run(exchange, call, this);
+        }
+
+        @Override
+        public Runnable get() {
+            if (!isChecked) {
+                guard.check(call, route);
+            }
+            return prepare(call, route);
+        }
+
+        @Override
+        public void refuse() {
+            call.shed();
         }
     }
 }

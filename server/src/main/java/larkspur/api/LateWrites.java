@@ -19,13 +19,19 @@ final class LateWrites {
         this.cluster = cluster;
     }
 
+    /** For a request that waits for the loop. The pause may be forgotten by the time that it is served. */
+    void noteArrival(Call call) {
+        call.watchCaller();
+        call.notePauseBefore(cluster.recentPause());
+    }
+
     void run(Call call, Runnable write) {
         call.watchCaller();
         Duration pause = cluster.recentPause();
-        if (pause.isZero()) {
-            write.run();
-        } else if (pause.compareTo(DEADLINE) >= 0) {
+        if (Math.max(pause.toNanos(), call.pauseBefore().toNanos() + call.heldNanos()) >= DEADLINE.toNanos()) {
             drop(call);
+        } else if (pause.isZero()) {
+            write.run();
         } else {
             afterHangUps(loop, () -> {
                 if (call.isAbandoned()) {

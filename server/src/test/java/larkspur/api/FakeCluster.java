@@ -24,6 +24,7 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Releases;
+import larkspur.platform.RequestQueue;
 import larkspur.platform.ShardMap;
 import larkspur.providers.Adapters;
 
@@ -199,6 +200,11 @@ final class FakeCluster implements Cluster {
     @Override
     public void addToReports(Consumer<NodeReport.Builder> part) {
         addition = part;
+    }
+
+    @Override
+    public RequestQueue queue() {
+        return new RequestQueue(loop, budget);
     }
 
     @Override

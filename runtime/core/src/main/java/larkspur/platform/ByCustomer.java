@@ -11,8 +11,11 @@ final class ByCustomer {
     private final long[] slots = new long[2 * ROW];
 
     long get(String customer) {
-        int hash = customer.hashCode();
-        return Math.min(slots[first(hash)], slots[second(hash)]);
+        return get(customer.hashCode());
+    }
+
+    long get(int customersHashCode) {
+        return Math.min(slots[first(customersHashCode)], slots[second(customersHashCode)]);
     }
 
     void add(int customersHashCode, long amount) {

@@ -26,6 +26,11 @@ public interface RequestHandler<Q extends MessageLite, R extends MessageLite> ex
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 
+    /** One of a few numbers. An overloaded node shares its time between the kinds, so a crowd of one delays no other. */
+    default int kindOf(Q request) {
+        return isSheddable(request) ? 1 : 0;
+    }
+
     /** Whether rows that are not cached are fetched for it off the loop, and it is then answered anew. That holds for any request with a {@linkplain #readerOf reader} too. */
     default boolean fetchesRows(Q request) {
         return isSheddable(request);

@@ -34,6 +34,7 @@ import larkspur.engine.transactions.StoreId;
 import larkspur.engine.v1.GroupStatement;
 import larkspur.engine.v1.SagaMessage;
 import larkspur.platform.RequestCounts;
+import larkspur.platform.RequestQueue;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
@@ -104,9 +105,15 @@ public final class Saga {
      */
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
             RequestHandler<Q, R> service, int floorPerSecond) {
-        Admission admission = new Admission(world.loop(), floorPerSecond);
+        RequestQueue queue = new RequestQueue(world.loop(), world.budget());
+        Admission admission = new Admission(world.loop(), queue::lagNanos, floorPerSecond);
         Requests<Q, R> requests = new Requests<>(
-                world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);
+                world,
+                router,
+                service,
+                new RequestServer<>(world, service, this::storeOf, admission),
+                queue,
+                admission);
         requestsByService.put(service.name(), requests);
         return requests;
     }

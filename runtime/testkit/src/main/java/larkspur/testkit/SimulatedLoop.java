@@ -20,6 +20,8 @@ final class SimulatedLoop implements Loop {
     private Runnable afterFailingOnItsDisk = () -> {};
     private @Nullable LoadMonitor load;
     private long busyUntilNanos;
+    private long costNanos;
+    private long workedUntilNanos = Long.MIN_VALUE;
     private long handOverNanos;
     private boolean saturated;
     private boolean paused;
@@ -28,12 +30,29 @@ final class SimulatedLoop implements Loop {
     SimulatedLoop(Simulation simulation, long originNanos) {
         this.simulation = simulation;
         this.originNanos = originNanos;
-        this.busyUntilNanos = nanoTime();
+        this.busyUntilNanos = worldNanos();
     }
 
     @Override
     public long nanoTime() {
+        if (costNanos > 0) {
+            spend(Duration.ofNanos(costNanos));
+            workedUntilNanos = busyUntilNanos;
+        }
+        return recentNanos();
+    }
+
+    @Override
+    public long recentNanos() {
+        return Math.max(worldNanos(), workedUntilNanos);
+    }
+
+    private long worldNanos() {
         return originNanos + simulation.nowNanos();
+    }
+
+    void setCostOfWork(Duration cost) {
+        costNanos = cost.toNanos();
     }
 
     @Override
@@ -58,13 +77,14 @@ final class SimulatedLoop implements Loop {
     @Override
     public Timer schedule(Duration delay, Runnable task) {
         Scheduled scheduled = new Scheduled(task);
-        simulation.after(delay.toNanos(), () -> execute(scheduled));
+        long aheadNanos = recentNanos() - worldNanos();
+        simulation.after(aheadNanos + delay.toNanos(), () -> execute(scheduled));
         return scheduled;
     }
 
     private void runOne() {
-        if (busyUntilNanos > nanoTime()) {
-            simulation.after(busyUntilNanos - nanoTime(), this::runOne);
+        if (busyUntilNanos > worldNanos()) {
+            simulation.after(busyUntilNanos - worldNanos(), this::runOne);
         } else if (!paused && !due.isEmpty()) {
             wake();
             try {
@@ -98,11 +118,11 @@ final class SimulatedLoop implements Loop {
     }
 
     private void wake() {
-        if (busyUntilNanos < nanoTime()) {
+        if (busyUntilNanos < worldNanos()) {
             if (load != null && !paused && !saturated) {
-                load.slept(busyUntilNanos, nanoTime());
+                load.slept(busyUntilNanos, worldNanos());
             }
-            busyUntilNanos = nanoTime();
+            busyUntilNanos = worldNanos();
         }
     }
 

@@ -64,6 +64,11 @@ public final class SimulatedProcess {
         loop.spend(time);
     }
 
+    /** From now on, each reading of the clock takes this long. More work reads it more often, so the process can run short of CPU. */
+    public void setCostOfWork(Duration cost) {
+        loop.setCostOfWork(cost);
+    }
+
     /** Runs another thread's work on a machine that stalls: the loop is late by this much, and works as long again before it hears the outcome. */
     void runInStall(Duration stall, Runnable work) {
         loop.spend(stall);

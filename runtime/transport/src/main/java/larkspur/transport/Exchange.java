@@ -13,6 +13,9 @@ public interface Exchange {
 
     void respond(HttpResponse response);
 
+    /** Frees the request, and the task for its abandonment, while the answer is still to come. */
+    default void forgetRequest() {}
+
     /** Answers with the start of the array, which it doesn't keep. */
     default void respond(int status, Headers headers, byte[] bytes, int length) {
         respond(new HttpResponse(status, headers, Arrays.copyOf(bytes, length)));
@@ -43,6 +46,11 @@ public interface Exchange {
 
     /** The caller has shown a valid key or token, so its connection is no longer {@linkplain HttpServer#paceStrangers paced}. */
     default void vouch() {}
+
+    /** Whether a request on its connection has been {@linkplain #vouch vouched} for. */
+    default boolean isVouchedFor() {
+        return false;
+    }
 
     /** Closes the whole connection, abandoning every exchange on it. */
     void closeConnection();

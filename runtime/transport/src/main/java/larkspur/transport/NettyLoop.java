@@ -73,8 +73,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(threadName),
-                executor ->
-                        new SleepTimer(NioIoHandler.newFactory().newHandler(executor), () -> load, this::forgetTime));
+                executor -> new SleepTimer(
+                        NioIoHandler.newFactory().newHandler(executor), () -> load, this::beforeWaiting));
         thread = group.next();
         ticker = new Ticker(this, () -> tickPeriod.apply(this));
         poller = new Poller(this, ticker);
@@ -184,6 +184,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         } catch (Throwable bug) {
             onBug.accept(bug);
         }
+    }
+
+    private void beforeWaiting() {
+        if (load != null) {
+            poller.beforeSelecting();
+        }
+        forgetTime();
     }
 
     private void forgetTime() {

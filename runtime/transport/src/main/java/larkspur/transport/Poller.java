@@ -68,12 +68,14 @@ final class Poller {
 
     private int readsInARow;
     private long requestNanos;
+    private long selectedNanos;
     private boolean answersAreDue;
     private boolean readingOn;
 
     Poller(Loop loop, Ticker ticker) {
         this.loop = loop;
         this.ticker = ticker;
+        this.selectedNanos = loop.nanoTime();
         this.polling = ticker.job(Ticker.Phase.READ, this::onTick);
     }
 
@@ -86,6 +88,14 @@ final class Poller {
     void add(Socket socket) {
         polled.add(socket);
         polling.request();
+    }
+
+    /** The loop is about to look at the sockets that wake it. While none is polled, those are all. */
+    void beforeSelecting() {
+        if (polled.isEmpty()) {
+            loop.load().hasReadUpTo(selectedNanos);
+        }
+        selectedNanos = loop.nanoTime();
     }
 
     private void onTick() {

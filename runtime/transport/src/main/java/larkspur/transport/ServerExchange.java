@@ -19,9 +19,9 @@ abstract class ServerExchange implements Exchange {
 
     private final Caller caller;
     private final String method;
-    private final String target;
-    private final Headers headers;
-    private final Body body = new Body();
+    private String target;
+    private Headers headers;
+    private Body body = new Body();
     private @Nullable HttpRequest request;
     private @Nullable Runnable onAbandoned;
     private int heldBytes;
@@ -142,6 +142,15 @@ abstract class ServerExchange implements Exchange {
     }
 
     @Override
+    public final void forgetRequest() {
+        request = null;
+        onAbandoned = null;
+        target = "";
+        headers = Headers.NONE;
+        body = new Body();
+    }
+
+    @Override
     public final void respond(HttpResponse response) {
         if (answerMustWait()) {
             postponeAnswer(response.body().length, () -> respond(response));
@@ -206,6 +215,11 @@ abstract class ServerExchange implements Exchange {
     @Override
     public final void vouch() {
         caller.vouch();
+    }
+
+    @Override
+    public final boolean isVouchedFor() {
+        return caller.isVouchedFor();
     }
 
     @Override

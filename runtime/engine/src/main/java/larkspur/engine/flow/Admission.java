@@ -1,6 +1,7 @@
 package larkspur.engine.flow;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 
@@ -69,6 +70,7 @@ public final class Admission {
 
     private final Loop loop;
     private final LoadMonitor load;
+    private final LongSupplier queueLagNanos;
     private final int floorPerSecond;
     private final Precedence precedence = new Precedence();
     private double recentPerSecond;
@@ -85,7 +87,9 @@ public final class Admission {
     private long refusedAt;
     private long peaceAt;
 
-    public Admission(Loop loop, int floorPerSecond) {
+    /** @param queueLagNanos how long work like that in hand waits after it has been read */
+    public Admission(Loop loop, LongSupplier queueLagNanos, int floorPerSecond) {
+        this.queueLagNanos = queueLagNanos;
         this.loop = loop;
         this.load = loop.load();
         this.floorPerSecond = floorPerSecond;
@@ -155,7 +159,7 @@ public final class Admission {
         recentPerSecond /= 1 + seconds / RECENT_SECONDS;
         refusedPerSecond /= 1 + seconds / RECENT_SECONDS;
         lastingPerSecond /= 1 + seconds / LASTING_SECONDS;
-        long behindNanos = load.behindNanos(now);
+        long behindNanos = Math.max(load.behindNanos(now), queueLagNanos.getAsLong());
         double feltNanos = behindNanos / slack();
         boolean lags = feltNanos > BRAKE_FROM_NANOS;
         if (!lags) {

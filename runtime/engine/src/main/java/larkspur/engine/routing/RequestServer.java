@@ -46,6 +46,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         void reply(int term, R reply);
 
         void trouble(Trouble trouble);
+
+        /** The node has no time for it, and has done nothing of it. */
+        void shed();
     }
 
     /** An allowance for the question, the watch and the timer of a request that waits for a change. */
@@ -112,14 +115,19 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         int weight = service.weightOf(request);
         Backpressure backpressure = store.backpressureOn(weight);
         Visit visit = new Visit(store, request, bucket, term, waitNanos, requester);
-        if (!visit.holdRequest(weight)
-                || !admits(backpressure, request)
-                || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+        if (!visit.holdRequest(weight) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             visit.giveUp(Trouble.OVERLOADED);
+        } else if (!admits(backpressure, request)) {
+            visit.release();
+            requester.shed();
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
             backpressure.whenRoom(visit);
         }
+    }
+
+    boolean hasStore(StoreId id) {
+        return stores.apply(id) != null;
     }
 
     boolean isAboutToServe(StoreId id) {

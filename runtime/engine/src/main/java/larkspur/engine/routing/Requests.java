@@ -22,6 +22,7 @@ import larkspur.engine.v1.SagaMessage;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.RequestQueue;
 import larkspur.replication.Stores.Leadership;
 import larkspur.spi.Bytes;
 import larkspur.spi.RequestHandler;
@@ -49,6 +50,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** How often a route with waiting requests looks for lost messages. A lost one would leave its request asleep. */
     private static final Duration LOSS_CHECK_PERIOD = Duration.ofMillis(500);
 
+    /** How long a forwarded request may wait for the loop. Its refusal must be back well within its asker's patience. */
+    private static final Duration PATIENCE_IN_QUEUE = Duration.ofSeconds(1);
+
+    /** Another node has spent time on a forwarded request, which would be lost. */
+    private static final int FORWARDED_WEIGHT = 4;
+
+    /** An allowance for the objects of a forwarded request that waits. */
+    private static final int FORWARDED_BYTES = 512;
+
     private static final int MOST_HURRIED = 200_000;
 
     /** Bounds a node's requests that wait for a change, both sent and served. They have a bound of their own, so that they crowd out no order. */
@@ -69,6 +79,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final LeaderRouter router;
     private final RequestHandler<Q, R> service;
     private final RequestServer<Q, R> server;
+    private final RequestQueue queue;
+    private final Map<Integer, RequestQueue.Lane> lanesByKind = new HashMap<>();
     private final Admission admission;
     private final LoadMonitor load;
     private final Map<Integer, Route> routes = new HashMap<>();
@@ -88,7 +100,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             LeaderRouter router,
             RequestHandler<Q, R> service,
             RequestServer<Q, R> server,
+            RequestQueue queue,
             Admission admission) {
+        this.queue = queue;
         this.world = world;
         this.loop = world.loop();
         this.router = router;
@@ -163,6 +177,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return taken;
     }
 
+    /** Where callers' requests wait for the loop, beside those that other nodes have forwarded. */
+    public RequestQueue queue() {
+        return queue;
+    }
+
     public MemoryBudget budget() {
         return world.budget();
     }
@@ -187,13 +206,14 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         if (question.hasTerm() && load.recentPause().compareTo(PATIENCE) >= 0) {
             // The node that asked has probably given it up.
             requester.trouble(Trouble.FAILED);
+        } else if (!server.hasStore(store)) {
+            // A write must not wait for the store, which alone could tell it from a repeat.
+            requester.trouble(Trouble.NOT_LEADER);
         } else {
-            server.serve(
-                    store,
-                    Bytes.decode(service.requests(), question.getRequest()),
-                    question.getTerm(),
-                    Duration.ofMillis(question.getWaitMillis()).toNanos(),
-                    requester);
+            lanesByKind
+                    .computeIfAbsent(
+                            service.kindOf(requester.request), _ -> queue.newLane(FORWARDED_WEIGHT, PATIENCE_IN_QUEUE))
+                    .submit(requester);
         }
     }
 
@@ -204,7 +224,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         if (pending == null || !pending.heeds(response.getTerm())) {
             return;
         }
-        if (response.hasReply()) {
+        if (response.getShed()) {
+            route.throttleOf(pending.request).shed(loop.recentNanos());
+            pending.shed();
+        } else if (response.hasReply()) {
+            route.throttleOf(pending.request).answered();
             pending.asker.forwardedTo(pending.route.leader.node());
             pending.reply(response.getTerm(), Bytes.decode(service.replies(), response.getReply()));
         } else {
@@ -233,11 +257,13 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     /** The node that forwarded a request. */
-    private final class RemoteRequester implements RequestServer.Requester<R> {
+    private final class RemoteRequester implements RequestServer.Requester<R>, RequestQueue.Request {
         private final int node;
         private final StoreId store;
         private final Response.Builder response;
-        private final boolean confirmed;
+        private final Question question;
+        private final Q request;
+        private boolean confirmed;
 
         RemoteRequester(int node, StoreId store, Question question) {
             this.node = node;
@@ -246,7 +272,42 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                     .setId(question.getId())
                     .setTerm(question.getTerm())
                     .setShards(router.shardMap().count());
-            this.confirmed = router.isConfirmed(node, store, question);
+            this.question = question;
+            this.request = Bytes.decode(service.requests(), question.getRequest());
+        }
+
+        @Override
+        public int sender() {
+            int bucket = service.bucketOf(request);
+            return bucket == RequestHandler.NO_BUCKET ? Long.hashCode(id()) : bucket;
+        }
+
+        @Override
+        public int bytes() {
+            return FORWARDED_BYTES + 2 * question.getRequest().size();
+        }
+
+        @Override
+        public void serve(long waitedNanos) {
+            response.setShards(router.shardMap().count());
+            if (question.hasTerm() && !leads(store, question.getTerm())) {
+                trouble(Trouble.NOT_LEADER);
+                return;
+            }
+            confirmed = router.isConfirmed(node, store, question);
+            long waitNanos = Duration.ofMillis(question.getWaitMillis()).toNanos();
+            server.serve(store, request, question.getTerm(), waitNanos, this);
+        }
+
+        @Override
+        public void refuse() {
+            shed();
+        }
+
+        @Override
+        public void shed() {
+            response.setShed(true);
+            trouble(Trouble.OVERLOADED);
         }
 
         @Override
@@ -291,6 +352,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         final Map<Long, Pending> forwarded = new HashMap<>();
 
         final List<Pending> turnedAway = new ArrayList<>();
+        final Map<Integer, Throttle> throttlesByKind = new HashMap<>();
         Leadership leader;
         long heardNanos;
         long inTouchNanos;
@@ -329,6 +391,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             request.send();
         }
 
+        Throttle throttleOf(Q request) {
+            return throttlesByKind.computeIfAbsent(service.kindOf(request), _ -> new Throttle());
+        }
+
         private List<Pending> all() {
             return Stream.concat(hurried.toList().stream(), waiting.toList().stream())
                     .toList();
@@ -364,6 +430,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             if (!now.equals(leader)) {
                 lostWithLeader = router.lostWith(now.node());
+                throttlesByKind.clear();
             }
             leader = now;
             turnedAway.clear();
@@ -475,6 +542,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 route.turnedAway.add(this);
                 return;
             }
+            if (copiesSent == 0
+                    && route.leader.node() != world.node()
+                    && !route.throttleOf(request).allows(loop.recentNanos())) {
+                fail(Failure.OVERLOADED);
+                return;
+            }
             latestTerm = term;
             mayHaveBeenServed = true;
             copiesSent++;
@@ -535,6 +608,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 case FILE_ABSENT -> fail(Failure.FILE_ABSENT);
                 case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
             }
+        }
+
+        /** A term takes a write at most once, so its one copy can't be served after it was shed. */
+        @Override
+        public void shed() {
+            fail(Failure.OVERLOADED, copiesSent == 1 && writes);
         }
 
         /** The answer has told this node of the split. */

@@ -14,7 +14,7 @@ class AdmissionTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess process = simulation.start(0);
     private boolean slow;
-    private final Admission admission = new Admission(process.loop(), 300);
+    private final Admission admission = new Admission(process.loop(), () -> 0, 300);
     private int queued;
     private int leftOfTurn;
     private int mostQueued;

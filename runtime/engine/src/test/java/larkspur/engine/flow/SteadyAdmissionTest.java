@@ -23,7 +23,7 @@ class SteadyAdmissionTest {
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess process = simulation.start(0);
-    private final Admission admission = new Admission(process.loop(), 300);
+    private final Admission admission = new Admission(process.loop(), () -> 0, 300);
     private final SplittableRandom random = new SplittableRandom(1);
     private final double[] dueInMilli = new double[200_000];
     private final BitSet takenBuckets = new BitSet();

@@ -1,0 +1,262 @@
+package larkspur.platform;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a loop's time between callers' requests and the work that has been begun. A request is served at once while the loop's turn has
+ * time for it. Otherwise it waits here, where its age is known, and is served in short slices between the loop's other tasks. One that has
+ * waited too long, or whose caller has gone, is refused before anything has been spent on it.
+ *
+ * <p>Each kind of request has a lane, and the lanes share the time by their weights (start-time fair queueing), so a crowd delays only its
+ * own kind. Use it on the loop. See journal/request-queue.md.
+ */
+public final class RequestQueue {
+    /** What a tick may spend on reading its requests, so that those of a sale all join its commit. */
+    private static final long AT_ONCE_NANOS = 8_000_000;
+
+    private static final long SHORTEST_SLICE_NANOS = 1_000_000;
+    private static final long LONGEST_SLICE_NANOS = 10_000_000;
+
+    /** A slice may take this part of the time since the last, so a loop whose turns are long for another reason still serves. */
+    private static final int PARTS_OF_PAUSE = 3;
+
+    /** A request that takes more than this many times its lane's usual cost has probably met a collection. */
+    private static final int MOST_TIMES_USUAL = 4;
+
+    private static final int REQUESTS_IN_USUAL = 8;
+
+    /** A larger request is heavy, and so is one whose customer already has so many bytes waiting. */
+    private static final int HEAVY_BYTES = 32 << 10;
+
+    private static final int HEAVY_CUSTOMERS_BYTES = 256 << 10;
+
+    /** A line is crowded while it has refused over this part of its recent requests. A few callers hang up in any stall. */
+    private static final double REFUSED_IN_A_CROWD = 0.05;
+
+    private static final int RECENT_REQUESTS = 1000;
+
+    /** A crowd has gone if nothing was refused for this long. */
+    private static final long PEACE_NANOS = 3_000_000_000L;
+
+    /** A request that has been read, and of which nothing has been done. Exactly one of its last two methods is called, once. */
+    public interface Request {
+        /** The hash code of whoever it is for. */
+        int sender();
+
+        /** The memory that it holds while it waits. */
+        int bytes();
+
+        /** It can't be served at once. */
+        default void beginWaiting() {}
+
+        default boolean isGone() {
+            return false;
+        }
+
+        void serve(long waitedNanos);
+
+        void refuse();
+    }
+
+    private record Waiting(Request request, int sender, int bytes, long cameNanos) {}
+
+    private final Loop loop;
+    private final LoadMonitor load;
+    private final MemoryBudget budget;
+    private final ByCustomer waitingBytes = new ByCustomer();
+    private final List<Line> waitingLines = new ArrayList<>();
+    private final Runnable slice = this::serveSlice;
+    private int lines;
+    private long turn;
+    private long spentInTurnNanos;
+    private long sliceEndedNanos;
+    private boolean sliceIsDue;
+    private long virtualNanos;
+    private long lagNanos;
+
+    public RequestQueue(Loop loop, MemoryBudget budget) {
+        this.loop = loop;
+        this.load = loop.load();
+        this.budget = budget;
+    }
+
+    /**
+     * @param weight its share of the time against other lanes that have requests waiting
+     * @param patience how long its requests may wait
+     */
+    public Lane newLane(int weight, Duration patience) {
+        return new Lane(weight, patience.toNanos());
+    }
+
+    /**
+     * How far behind the lane of the request in hand is. It is zero for a heavy request, since a crowd of those says nothing of the room
+     * for ordinary ones.
+     */
+    public long lagNanos() {
+        return lagNanos;
+    }
+
+    private boolean servesAtOnce(Request request) {
+        if (turn != load.turns()) {
+            turn = load.turns();
+            spentInTurnNanos = 0;
+        }
+        if (sliceIsDue || spentInTurnNanos >= AT_ONCE_NANOS) {
+            return false;
+        }
+        long startNanos = loop.nanoTime();
+        request.serve(0);
+        spentInTurnNanos += loop.nanoTime() - startNanos;
+        return true;
+    }
+
+    private void serveSlice() {
+        long pauseNanos = loop.nanoTime() - sliceEndedNanos;
+        refuseOverdue();
+        long now = loop.nanoTime();
+        long endNanos = now + Math.clamp(pauseNanos / PARTS_OF_PAUSE, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+        for (Line next = nextLine(); next != null && now - endNanos < 0; next = nextLine()) {
+            now = next.serveOne(now);
+        }
+        sliceEndedNanos = now;
+        spentInTurnNanos = 0;
+        sliceIsDue = !waitingLines.isEmpty();
+        if (sliceIsDue) {
+            loop.execute(slice);
+        }
+    }
+
+    /** After a long pause there may be too many for one turn. */
+    private void refuseOverdue() {
+        long now = loop.nanoTime();
+        for (Line line : List.copyOf(waitingLines)) {
+            long endNanos = loop.recentNanos() + LONGEST_SLICE_NANOS;
+            while (line.hasOverdue(now) && loop.nanoTime() - endNanos < 0) {
+                line.refuse(line.take(true), now);
+            }
+        }
+    }
+
+    private @Nullable Line nextLine() {
+        Line next = null;
+        for (Line line : waitingLines) {
+            next = next == null || line.startNanos < next.startNanos ? line : next;
+        }
+        return next;
+    }
+
+    /** One kind of request. Its heavy ones wait apart, so that a few customers can't shut the others out. */
+    public final class Lane {
+        private final Line ordinary;
+        private final Line heavy;
+
+        private Lane(int weight, long patienceNanos) {
+            ordinary = new Line(weight, patienceNanos, false);
+            heavy = new Line(1, patienceNanos, true);
+        }
+
+        /** Serves or refuses the request, now or later. */
+        public void submit(Request request) {
+            if (servesAtOnce(request)) {
+                return;
+            }
+            int sender = request.sender() + ordinary.holder.hashCode();
+            int bytes = request.bytes();
+            boolean isHeavy = bytes > HEAVY_BYTES || waitingBytes.get(sender) > HEAVY_CUSTOMERS_BYTES;
+            (isHeavy ? heavy : ordinary).add(new Waiting(request, sender, bytes, loop.recentNanos()));
+        }
+    }
+
+    private final class Line {
+        final String holder = "\0line " + lines++;
+
+        /** The virtual time at which its next request is due. */
+        long startNanos;
+
+        private final Deque<Waiting> waiting = new ArrayDeque<>();
+        private final int weight;
+        private final long patienceNanos;
+        private final boolean isHeavy;
+        private long usualNanos;
+        private double refusedShare;
+        private long refusedNanos = loop.nanoTime() - PEACE_NANOS;
+
+        Line(int weight, long patienceNanos, boolean isHeavy) {
+            this.weight = weight;
+            this.patienceNanos = patienceNanos;
+            this.isHeavy = isHeavy;
+        }
+
+        void add(Waiting request) {
+            if (!budget.tryHold(holder, request.bytes)) {
+                refuse(request, request.cameNanos);
+                return;
+            }
+            waitingBytes.add(request.sender, request.bytes);
+            request.request.beginWaiting();
+            if (waiting.isEmpty()) {
+                startNanos = Math.max(startNanos, virtualNanos);
+                refusedShare = request.cameNanos - refusedNanos < PEACE_NANOS ? refusedShare : 0;
+                waitingLines.add(this);
+            }
+            waiting.addLast(request);
+            if (!sliceIsDue) {
+                sliceIsDue = true;
+                sliceEndedNanos = request.cameNanos;
+                loop.execute(slice);
+            }
+        }
+
+        boolean hasOverdue(long now) {
+            return !waiting.isEmpty() && now - waiting.getFirst().cameNanos >= patienceNanos;
+        }
+
+        /**
+         * The oldest goes first, which carries everybody through a stall. In a crowd the newest does: some are refused anyway, and the
+         * others would all be answered so late that their callers might have given up. Returns the time afterwards.
+         */
+        long serveOne(long now) {
+            long oldestNanos = waiting.getFirst().cameNanos;
+            Waiting next = take(refusedShare <= REFUSED_IN_A_CROWD);
+            if (next.request.isGone() || now - next.cameNanos >= patienceNanos) {
+                refuse(next, now);
+            } else {
+                refusedShare -= refusedShare / RECENT_REQUESTS;
+                lagNanos = isHeavy ? 0 : now - oldestNanos;
+                next.request.serve(now - next.cameNanos);
+                lagNanos = 0;
+            }
+            long endNanos = loop.nanoTime();
+            charge(endNanos - now);
+            return endNanos;
+        }
+
+        Waiting take(boolean oldest) {
+            Waiting request = oldest ? waiting.removeFirst() : waiting.removeLast();
+            budget.release(holder, request.bytes);
+            waitingBytes.add(request.sender, -request.bytes);
+            if (waiting.isEmpty()) {
+                waitingLines.remove(this);
+            }
+            return request;
+        }
+
+        void refuse(Waiting request, long now) {
+            refusedShare += (1 - refusedShare) / RECENT_REQUESTS;
+            refusedNanos = now;
+            request.request.refuse();
+        }
+
+        private void charge(long costNanos) {
+            long countedNanos = Math.min(costNanos, MOST_TIMES_USUAL * usualNanos + SHORTEST_SLICE_NANOS);
+            usualNanos += (countedNanos - usualNanos) / REQUESTS_IN_USUAL;
+            virtualNanos = startNanos;
+            startNanos += countedNanos / weight;
+        }
+    }
+}
