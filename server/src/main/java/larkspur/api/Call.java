@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.events.JsonBuffer;
+import larkspur.platform.Buckets;
 import larkspur.platform.MemoryBudget;
 import larkspur.tracing.RunningSpan;
 import larkspur.tracing.Tracing;
@@ -256,9 +257,9 @@ final class Call {
         return customer;
     }
 
-    /** It checks nothing. A request that names no customer is like no other. */
-    int hashOfCustomer() {
-        return customerIndex < 0 ? random.nextInt() : path.get(customerIndex).hashCode();
+    /** For a route that names a customer. Unlike {@link #customer}, it takes any name. */
+    int bucket() {
+        return Buckets.of(path.get(customerIndex));
     }
 
     /** The name of a wait, which comes two segments after its order's id. */

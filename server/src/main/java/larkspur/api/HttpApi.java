@@ -16,7 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,12 +53,13 @@ public final class HttpApi implements HttpHandler {
     /** Against any other route that has a crowd. */
     private static final int WEIGHT_OF_ORDERS = 2;
 
+    private final Cluster cluster;
     private final MemoryBudget budget;
     private final Refusals refusals;
-    private final Map<Route, RequestQueue.Lane> lanesOfKeys = new IdentityHashMap<>();
+    private final Map<Route, RequestQueue.Lane> lanesOfKeys = new HashMap<>();
 
     /** Anybody may send a false token through a proxy, so tokens wait apart. */
-    private final Map<Route, RequestQueue.Lane> lanesOfTokens = new IdentityHashMap<>();
+    private final Map<Route, RequestQueue.Lane> lanesOfTokens = new HashMap<>();
 
     private final InstantSource clock;
     private Guard guard;
@@ -81,6 +82,7 @@ public final class HttpApi implements HttpHandler {
             InstantSource clock,
             RandomGenerator random,
             PrometheusMeterRegistry registry) {
+        this.cluster = cluster;
         this.clock = clock;
         this.guard = new Guard(AcceptedKeys.of(keys), clock);
         this.budget = cluster.budget();
@@ -321,6 +323,7 @@ public final class HttpApi implements HttpHandler {
         private final Call call;
         private final Route route;
         private boolean isChecked;
+        private int sender;
 
         Arrival(Exchange exchange, Call call, Route route, boolean isChecked) {
             this.exchange = exchange;
@@ -331,7 +334,9 @@ public final class HttpApi implements HttpHandler {
 
         @Override
         public int sender() {
-            return call.hashOfCustomer();
+            // A request that names no customer is like no other.
+            sender = route.customerIndex() < 0 ? random.nextInt() : call.bucket();
+            return sender;
         }
 
         @Override
@@ -367,6 +372,9 @@ public final class HttpApi implements HttpHandler {
 
         @Override
         public void refuse() {
+            if (route.customerIndex() >= 0) {
+                cluster.countRefused(sender);
+            }
             call.shed();
         }
     }

@@ -35,12 +35,16 @@ final class Shards {
 
     Optional<Duration> overloadedFor(Call order) {
         Optional<Duration> spell = cluster.overloadedFor();
-        return spell.isEmpty()
-                        || cluster.makesRoomFor(
-                                Buckets.of(order.customer()),
-                                Objects.hash(order.customer(), order.headers().get("idempotency-key")))
-                ? Optional.empty()
-                : spell;
+        if (spell.isEmpty()) {
+            return spell;
+        }
+        int bucket = Buckets.of(order.customer());
+        if (cluster.makesRoomFor(
+                bucket, Objects.hash(order.customer(), order.headers().get("idempotency-key")))) {
+            return Optional.empty();
+        }
+        cluster.countRefused(bucket);
+        return spell;
     }
 
     int of(String customer) {

@@ -203,6 +203,9 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public void countRefused(int bucket) {}
+
+    @Override
     public RequestQueue queue() {
         return new RequestQueue(loop, budget);
     }

@@ -45,7 +45,7 @@ public final class RequestQueue {
 
     /** A request that has been read, and of which nothing has been done. Exactly one of its last two methods is called, once. */
     public interface Request {
-        /** The hash code of whoever it is for. */
+        /** A number for whoever it is for. It is asked once, before the request waits or is refused. */
         int sender();
 
         /** The memory that it holds while it waits. */
@@ -86,6 +86,8 @@ public final class RequestQueue {
     }
 
     /**
+     * Makes the lane for one kind of request.
+     *
      * @param weight its share of the time against other lanes that have requests waiting
      * @param patience how long its requests may wait
      */

@@ -87,7 +87,7 @@ public final class Admission {
     private long refusedAt;
     private long peaceAt;
 
-    /** @param queueLagNanos how long work like that in hand waits after it has been read */
+    /** The supplier says how long work like that in hand waits after it has been read. */
     public Admission(Loop loop, LongSupplier queueLagNanos, int floorPerSecond) {
         this.queueLagNanos = queueLagNanos;
         this.loop = loop;

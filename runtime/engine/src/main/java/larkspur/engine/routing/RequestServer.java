@@ -118,11 +118,21 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         if (!visit.holdRequest(weight) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             visit.giveUp(Trouble.OVERLOADED);
         } else if (!admits(backpressure, request)) {
+            store.requestCounts().addRefused();
             visit.release();
             requester.shed();
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
             backpressure.whenRoom(visit);
+        }
+    }
+
+    /** Counts a request that was turned away before it came here, if this node leads the store. */
+    void countRefused(StoreId id, int bucket) {
+        ServiceStore store = stores.apply(id);
+        if (store != null && store.fence().range().contains(bucket)) {
+            store.requestCounts().add(store.fence().range(), bucket);
+            store.requestCounts().addRefused();
         }
     }
 

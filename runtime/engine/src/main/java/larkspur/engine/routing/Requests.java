@@ -159,6 +159,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return admission.makesRoomFor(bucket, keyHash);
     }
 
+    /** A caller has turned a request away for want of time. It is part of its shard's load all the same. */
+    public void countRefused(int bucket) {
+        server.countRefused(new StoreId(service.name(), router.shardMap().shardOf(bucket)), bucket);
+    }
+
     /** Whether this node leads a shard that could only hold requests for now, as it does while a cold start checks its lease. */
     public boolean leadsAShardThatIsAboutToServe() {
         return IntStream.range(0, router.shardMap().count())
@@ -225,10 +230,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         if (response.getShed()) {
-            route.throttleOf(pending.request).shed(loop.recentNanos());
+            pending.route.throttleOf(pending.request).shed(loop.recentNanos());
             pending.shed();
         } else if (response.hasReply()) {
-            route.throttleOf(pending.request).answered();
+            pending.route.throttleOf(pending.request).answered();
             pending.asker.forwardedTo(pending.route.leader.node());
             pending.reply(response.getTerm(), Bytes.decode(service.replies(), response.getReply()));
         } else {
@@ -301,6 +306,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
         @Override
         public void refuse() {
+            server.countRefused(store, service.bucketOf(request));
             shed();
         }
 
