@@ -99,6 +99,11 @@ final class Checkpointer {
         return rows.recentBytes() > 2 * host.recentRowsBytes();
     }
 
+    /** Whether it is halfway from a checkpoint that is due to being {@link #isFull full}. Its thread gets only what the loop leaves. */
+    boolean isFallingBehind() {
+        return rows.recentBytes() > 3 * host.recentRowsBytes() / 2;
+    }
+
     /** For how long it has been {@link #isFull full} while the disk had a checkpoint to write. A wait for its turn is no fault of the disk. */
     Duration fullFor() {
         return RaftClock.PERIOD.multipliedBy(fullPulses);

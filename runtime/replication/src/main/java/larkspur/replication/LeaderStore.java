@@ -82,6 +82,7 @@ final class LeaderStore implements Store {
     private boolean held;
     private long leftInPulseBytes;
     private boolean shortOfDisk;
+    private boolean strainsAFollower;
     private Room room = Room.ROOM_ENOUGH;
     private Standing standing = Standing.CHECKED;
     private boolean deposed;
@@ -281,6 +282,15 @@ final class LeaderStore implements Store {
     @Override
     public boolean isShortOfDisk() {
         return shortOfDisk;
+    }
+
+    @Override
+    public boolean strainsAFollower() {
+        return strainsAFollower;
+    }
+
+    void setStrainsAFollower(boolean now) {
+        strainsAFollower = now;
     }
 
     /** @param now the room that the group has */

@@ -126,6 +126,9 @@ public interface Store {
     /** Whether this node's disk is so short that work which frees room should go before other work. */
     boolean isShortOfDisk();
 
+    /** Whether a follower's node is {@linkplain larkspur.platform.LoadMonitor#isStrained strained}. It pays for a part of each write. */
+    boolean strainsAFollower();
+
     /**
      * Whether the group is known to go on from its latest data. Until it is, its members don't change, and its writes are undone if disks with later
      * data turn up.

@@ -38,6 +38,9 @@ final class Upkeep {
         if (host.machine.loop().load().headroom(LoadMonitor.Priority.UPKEEP) < 1) {
             busyUntil = host.pulse.now() + RETRY_PULSES;
         }
+        if (replicas.stream().anyMatch(it -> it.leads() && it.checkpointer().isFallingBehind())) {
+            host.machine.loop().load().noteStrain();
+        }
         host.machine.engine().noteLoop(host.pulse.now() < busyUntil);
         if (host.pulse.now() % RETRY_PULSES == 0
                 || (host.pressure.room() == Room.ROOM_BEING_MADE && host.pulse.isSecond())) {

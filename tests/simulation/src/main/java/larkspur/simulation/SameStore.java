@@ -95,6 +95,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean strainsAFollower() {
+        return inner.strainsAFollower();
+    }
+
+    @Override
     public boolean isShortOfDisk() {
         return inner.isShortOfDisk();
     }

@@ -59,7 +59,7 @@ final class WaitingCalls {
     boolean pass(Lanes lanes, Task task) {
         boolean overtakes = mayBeDue() && lanes.hasOthersBefore(task);
         // Queueing costs CPU, so a new task overtakes a queue that only a lack of CPU holds back.
-        Gate.Permit permit = overtakes && catchUp.allows() ? null : starter.tryAcquire(lanes, task);
+        Gate.Permit permit = overtakes && mayCatchUp() ? null : starter.tryAcquire(lanes, task);
         if (permit == null) {
             return false;
         }
@@ -124,6 +124,7 @@ final class WaitingCalls {
         loop.schedule(delay, () -> {
             polling = false;
             catchUp.stalled(loop.load().longestRecentTurn());
+            catchUp.strained(store.isStrained());
             catchUp.polled(
                     setAt,
                     loop.nanoTime(),

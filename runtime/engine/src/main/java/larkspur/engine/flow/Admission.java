@@ -162,6 +162,9 @@ public final class Admission {
         long behindNanos = Math.max(load.behindNanos(now), queueLagNanos.getAsLong());
         double feltNanos = behindNanos / slack();
         boolean lags = feltNanos > BRAKE_FROM_NANOS;
+        if (lags || inSpell) {
+            load.noteStrain();
+        }
         if (!lags) {
             // A surge drains it before the lag shows.
             double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;

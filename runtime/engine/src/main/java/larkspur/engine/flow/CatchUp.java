@@ -73,6 +73,7 @@ public final class CatchUp {
     private boolean ranOut;
 
     private boolean stalls;
+    private boolean strained;
     private long polledAt;
     private long lastSetAt;
     /** What a new leader finds may be an outage's. */
@@ -110,6 +111,11 @@ public final class CatchUp {
         stalls = longestOfLate.compareTo(LONGEST_GOOD_STALL) > 0;
     }
 
+    /** While a node that bears the cost is about to turn new orders away, the backlog gets only its floor. */
+    public void strained(boolean now) {
+        strained = now;
+    }
+
     /** Calls are waiting for a provider that is down. */
     public void outage() {
         sawOutage = true;
@@ -136,11 +142,16 @@ public final class CatchUp {
         polledAt = now;
         double seconds = (now - waitingSince) / 1e9;
         double newPerSecond = joinsPerSecond + overtakesPerSecond;
-        double headroom = usualHeadroom * (1 + (BUSIER_IF_BEHIND - 1) * behind(newPerSecond));
-        double slope = Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
+        double headroom = strained ? 0 : usualHeadroom * (1 + (BUSIER_IF_BEHIND - 1) * behind(newPerSecond));
+        double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
+        // A loop that never sleeps reads the same however far it is overloaded, so its headroom understates the fall that it needs.
+        double slope = usualHeadroom < FULL_BRAKE
+                ? -STEEPEST_FALL
+                : Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
 
         // An outage ends for all stores at once, and their bursts together would swamp the node.
-        double mostCredit = sawOutage ? Math.max(1, BURST / stores) : Math.max(BURST, joinsPerSecond);
+        // Saved credit also draws new calls into the queue, which a strained node can't afford.
+        double mostCredit = sawOutage || strained ? Math.max(1, BURST / stores) : Math.max(BURST, joinsPerSecond);
         boolean holdsBack = ranOut || credit < mostCredit / 2;
         ranOut = false;
         double change = holdsBack ? slope * (newPerSecond + extraPerSecond) : -FADE * extraPerSecond;
@@ -151,14 +162,17 @@ public final class CatchUp {
             extraPerSecond = Math.max(extraPerSecond, newPerSecond * Math.min(headroom - 1, MOST_AT_ONCE));
         }
         double least = Math.max(
-                LEAST_PER_SECOND / stores - joinsPerSecond,
+                floorPerSecond(stores) - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
         extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
-        double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
-        double keptPerSecond = afterOutage ? Math.max(least - overtakesPerSecond, least * KEPT_BESIDE_A_SALE) : least;
-        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, keptPerSecond));
+        double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, least));
         credit = Math.min(
                 mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
+    }
+
+    private double floorPerSecond(int stores) {
+        double floor = LEAST_PER_SECOND / stores;
+        return afterOutage || strained ? Math.max(floor - overtakesPerSecond, floor * KEPT_BESIDE_A_SALE) : floor;
     }
 
     /** From 0 for a backlog that shrinks fast enough, to 1 for one that shrinks more slowly than it grew, while all new calls pass it. */

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpTest {
     @ParameterizedTest
@@ -47,6 +48,43 @@ class CatchUpTest {
 
         assertThat(node.run(60)).as("old calls a second").isBetween(100.0, 400.0);
         assertThat(node.busyShare).isLessThan(0.95);
+    }
+
+    @Test
+    void aLoopThatNeverSleepsGivesALateBacklogOnlyItsFloor() {
+        Node node = new Node(2000, 4400);
+        node.overtaking = true;
+        node.run(30);
+        node.isAlwaysAwake = true;
+        node.run(3);
+
+        assertThat(node.run(1)).isLessThan(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStrainedNodeKeepsItsBacklogToItsFloorUntilThatEnds(boolean afterOutage) {
+        Node node = new Node(2000, 8000);
+        node.overtaking = true;
+        if (!afterOutage) {
+            node.catchUp.caughtUp();
+        }
+        node.run(30);
+
+        node.catchUp.strained(true);
+        assertThat(node.run(20)).isBetween(90.0, 110.0);
+
+        node.catchUp.strained(false);
+        assertThat(node.run(5)).isGreaterThan(2000);
+    }
+
+    @Test
+    void aStrainedNodeDoesNotReleaseTheQueueOfAHiccupAtOnce() {
+        CatchUp catchUp = afterASecondsHiccup();
+        catchUp.strained(true);
+        catchUp.polled(1_000_000_000, 1_005_000_000, 1, 8);
+
+        assertThat(startAll(catchUp)).isLessThan(100);
     }
 
     @Test
@@ -111,17 +149,25 @@ class CatchUpTest {
 
     @Test
     void mostOfTheQueueOfASecondsHiccupGoesAtOnce() {
+        assertThat(startAll(afterASecondsHiccup())).isGreaterThan(3000);
+    }
+
+    private static CatchUp afterASecondsHiccup() {
         CatchUp catchUp = new CatchUp(0);
         catchUp.caughtUp();
         for (long now = 0; now < 1_000_000_000; now += 5_000_000) {
             IntStream.range(0, 25).forEach(_ -> catchUp.queued(1));
             catchUp.polled(now, now + 5_000_000, 1, 8);
         }
+        return catchUp;
+    }
+
+    private static int startAll(CatchUp catchUp) {
         int started = 0;
         for (; catchUp.allows(); started++) {
             catchUp.started(1);
         }
-        assertThat(started).isGreaterThan(3000);
+        return started;
     }
 
     @Test
@@ -178,6 +224,9 @@ class CatchUpTest {
         double idleLatenessMillis = 1.5;
 
         boolean overtaking;
+        /** Its turns stay short, since larger batches cost less. */
+        boolean isAlwaysAwake;
+
         long untilTickNanos;
         double otherLoad;
         double worstLatenessMillis;
@@ -198,7 +247,8 @@ class CatchUpTest {
                 now += untilTickNanos;
                 long setAt = now;
                 now += POLL_NANOS + (long) (latenessMillis * 1e6);
-                catchUp.polled(setAt, now, 0.85 / (otherLoad + busyShare + latenessMillis / 250), 1);
+                catchUp.polled(
+                        setAt, now, isAlwaysAwake ? 0.71 : 0.85 / (otherLoad + busyShare + latenessMillis / 250), 1);
                 started += work((now - before) / 1e9);
             }
             return (double) started / seconds;
@@ -214,10 +264,7 @@ class CatchUpTest {
                     catchUp.queued(1);
                 }
             }
-            int calls = 0;
-            for (; catchUp.allows(); calls++) {
-                catchUp.started(1);
-            }
+            int calls = startAll(catchUp);
             costs.add(new Cost(now + 1_000_000_000, calls + ahead));
             double due = 0;
             while (costs.getFirst().dueAt() <= now) {
