@@ -144,7 +144,8 @@ public final class CatchUp {
         double newPerSecond = joinsPerSecond + overtakesPerSecond;
         double headroom = strained ? 0 : usualHeadroom * (1 + (BUSIER_IF_BEHIND - 1) * behind(newPerSecond));
         double unbraked = Math.clamp((headroom - FULL_BRAKE) / (NO_BRAKE - FULL_BRAKE), 0, 1);
-        // A loop that never sleeps reads the same however far it is overloaded, so its headroom understates the fall that it needs.
+        // A loop that never sleeps reads the same however far it is overloaded, so its headroom understates the fall
+        // that it needs.
         double slope = usualHeadroom < FULL_BRAKE
                 ? -STEEPEST_FALL
                 : Math.clamp(GAIN * (1 - 1 / headroom), -STEEPEST_FALL, GAIN);
