@@ -2,6 +2,7 @@ package larkspur.adapter;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import larkspur.transport.Batches;
 import larkspur.transport.BearerCheck;
@@ -21,8 +22,12 @@ public final class AdapterServer implements AutoCloseable {
     /** Bounds the heap that their bodies take, and the connections to the provider. */
     private static final int MOST_REQUESTS = 512;
 
+    /** These need only the database, so they have room of their own, which requests that hang at the provider can't take. */
+    private static final Set<String> OF_THE_DATABASE = Set.of("/v1/adapter", "/v1/fence", "/v1/fences", "/v1/leases");
+
     private final NettyLoop loop = new NettyLoop("http");
-    private final Semaphore room = new Semaphore(MOST_REQUESTS);
+    private final Semaphore roomAtProvider = new Semaphore(MOST_REQUESTS);
+    private final Semaphore roomAtDatabase = new Semaphore(MOST_REQUESTS);
     private final Routes routes;
     private final HttpServer http;
 
@@ -53,11 +58,12 @@ public final class AdapterServer implements AutoCloseable {
     }
 
     private void handle(Exchange exchange) {
+        HttpRequest request = exchange.request();
+        Semaphore room = OF_THE_DATABASE.contains(request.path()) ? roomAtDatabase : roomAtProvider;
         if (!room.tryAcquire()) {
             exchange.respond(Answers.error(429, "the adapter has " + MOST_REQUESTS + " requests under way"));
             return;
         }
-        HttpRequest request = exchange.request();
         Thread.startVirtualThread(() -> {
             try {
                 HttpResponse response = routes.answer(request);

@@ -110,6 +110,16 @@ public final class Database implements AutoCloseable {
     private static final String BARRIER =
             "SAVEPOINT barrier; INSERT INTO barrier DEFAULT VALUES; ROLLBACK TO barrier; RELEASE barrier";
 
+    /** A role that may not create tables adds rows instead, and takes them back. */
+    private static final String TRY_FOR_ROOM = """
+            SAVEPOINT room;
+            DO $$ BEGIN
+                CREATE TABLE spare_room AS SELECT generate_series(1, 10000);
+            EXCEPTION WHEN insufficient_privilege THEN
+                INSERT INTO calls (order_id, customer, key, operation) SELECT '', '', repeat('.', 1000), '' FROM generate_series(1, 400);
+            END $$;
+            ROLLBACK TO room; RELEASE room""";
+
     /** SQLSTATEs. */
     private static final String READ_ONLY = "25006";
 
@@ -259,7 +269,7 @@ public final class Database implements AutoCloseable {
         boolean suspect = foundDiskFull;
         transact(tx -> {
             if (suspect) {
-                tx.run("CREATE TABLE spare_room AS SELECT generate_series(1, 10000); DROP TABLE spare_room");
+                tx.run(TRY_FOR_ROOM);
                 foundDiskFull = false;
             }
             return true;

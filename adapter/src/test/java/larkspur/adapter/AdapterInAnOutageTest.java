@@ -11,12 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues of what the adapter says during and after an outage. */
+/** What the adapter says during and after an outage. */
 class AdapterInAnOutageTest extends StripeFixture {
     /** Over the time for which one health check serves. */
     private static final Duration UNTIL_THE_NEXT_CHECK = Duration.ofMillis(1200);
@@ -24,7 +22,6 @@ class AdapterInAnOutageTest extends StripeFixture {
     private static final int MORE_THAN_IT_TAKES = 600;
 
     @Test
-    @ExpectedToFail(value = "An answer without a body counts as no outage", withExceptions = KnownFailure.class)
     void theHealthCheckFailsWhileStripeAnswersWithAnEmpty503() throws InterruptedException {
         assertThat(adapter.health()).isEqualTo(200);
         for (String step : List.of("create", "confirm", "read", "list", "card", "events")) {
@@ -35,12 +32,11 @@ class AdapterInAnOutageTest extends StripeFixture {
 
         int health = adapter.health();
 
-        KnownFailure.of(() -> assertThat(health).isEqualTo(503));
+        assertThat(health).isEqualTo(503);
     }
 
     /** A trigger stands for the disk. */
     @Test
-    @ExpectedToFail(value = "The check for room creates a table", withExceptions = KnownFailure.class)
     void theHealthCheckPassesAgainAfterAFullDiskUnderARoleThatMayOnlyUseRows()
             throws InterruptedException, SQLException {
         String owner = postgres.urlOf("postgres");
@@ -54,18 +50,19 @@ class AdapterInAnOutageTest extends StripeFixture {
         try (var worker = new TestAdapter(checkingHealthBy(() -> {}), owner.replace("user=test", "user=worker"))) {
             assertThat(worker.health()).isEqualTo(200);
             assertThat(worker.closeKey("hold")).isEqualTo("503");
+            Thread.sleep(UNTIL_THE_NEXT_CHECK);
+            assertThat(worker.health()).isEqualTo(503);
             postgres.sql("DROP FUNCTION no_page CASCADE");
             assertThat(worker.closeKey("hold")).isEqualTo("closed");
             Thread.sleep(UNTIL_THE_NEXT_CHECK);
 
             int health = worker.health();
 
-            KnownFailure.of(() -> assertThat(health).isEqualTo(200));
+            assertThat(health).isEqualTo(200);
         }
     }
 
     @Test
-    @ExpectedToFail(value = "All routes share one limit on requests", withExceptions = KnownFailure.class)
     void leasesAreRenewedWhileRequestsThatHangAtTheProviderFillTheAdapter() {
         CompletableFuture<Void> outageEnds = new CompletableFuture<>();
         AtomicInteger turnedAway = new AtomicInteger();
@@ -80,7 +77,7 @@ class AdapterInAnOutageTest extends StripeFixture {
 
                 int status = renewLeases(hanging);
 
-                KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+                assertThat(status).isEqualTo(200);
             } finally {
                 outageEnds.complete(null);
             }

@@ -40,13 +40,12 @@ public final class StripeBackend implements Backend {
     public StripeBackend(URI api, String secretKey, Plans plans) {
         apiBase = api.toString().replaceFirst("/+$", "");
         this.secretKey = secretKey;
-        stripe = StripeClient.builder()
+        stripe = Clients.of(StripeClient.builder()
                 .setApiBase(apiBase)
                 .setApiKey(secretKey)
                 .setMaxNetworkRetries(0)
                 .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
-                .setReadTimeout(READ_TIMEOUT_MILLIS)
-                .build();
+                .setReadTimeout(READ_TIMEOUT_MILLIS));
         database = plans.database();
         database.define(ListMarks.SCHEMA + IntentCopy.SCHEMA);
         Account account = new Account(stripe.v1().paymentIntents(), plans, secretKey);
@@ -107,7 +106,7 @@ public final class StripeBackend implements Backend {
         }
     }
 
-    /** The client's settings, for a request over another HTTP client. This version of StripeClient can't be given one. */
+    /** The client's settings, for a request over another HTTP client. */
     private RequestOptions optionsWith(String idempotencyKey) {
         return RequestOptions.builder()
                 .setBaseUrl(apiBase)
