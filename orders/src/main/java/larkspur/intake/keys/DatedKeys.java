@@ -44,6 +44,10 @@ public final class DatedKeys {
         return millis == NO_DATE || millis - tx.wallMillis() > FURTHEST_AHEAD.toMillis();
     }
 
+    public static boolean isDatedAfter(String key, long stamp) {
+        return dateIn(key) > Stamps.millis(stamp);
+    }
+
     /** Adds the key's date to its new row, which has its stamp. */
     static KeyRow.Builder withDate(KeyRow.Builder row, String key) {
         long millis = dateIn(key);

@@ -3,11 +3,13 @@ package larkspur.intake.storefront;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import larkspur.events.OrderRef;
 import larkspur.intake.archive.ArchiveLookups;
 import larkspur.intake.keys.ClientKeys;
 import larkspur.intake.keys.DatedKeys;
 import larkspur.intake.keys.KeyEpochs;
 import larkspur.intake.orders.Refusals;
+import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.KeySearch;
@@ -69,7 +71,7 @@ public final class KeySearches {
      */
     public static Reply afterPage(PlaceOrder order, Reply reply, List<Copy> page, boolean whole) {
         ByteString digest = ClientKeys.digestOf(order.getCustomer(), order.getIdempotencyKey());
-        if (page.stream().anyMatch(copy -> refuses(copy, digest, reply.getKeySearch()))) {
+        if (page.stream().anyMatch(copy -> refuses(copy, order, digest, reply.getKeySearch()))) {
             return Refusals.of(Refusal.KEY_EXPIRED).build();
         }
         KeySearch.Builder search = reply.getKeySearch().toBuilder();
@@ -81,10 +83,17 @@ public final class KeySearches {
     }
 
     /** Releases 0.3.0 to 0.5.0 archived only the first three bytes of a digest, and earlier ones none. */
-    private static boolean refuses(Copy copy, ByteString digest, KeySearch search) {
+    private static boolean refuses(Copy copy, PlaceOrder order, ByteString digest, KeySearch search) {
         OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
-        return digest.startsWith(row.getKeyDigest())
-                && (!search.getUndated() || (!row.getKeyDigest().isEmpty() && row.getStatus() == Status.CONFIRMED));
+        if (!row.getKeyDigest().isEmpty()) {
+            return digest.startsWith(row.getKeyDigest())
+                    && (!search.getUndated() || row.getStatus() == Status.CONFIRMED);
+        }
+        // A key that is dated after the order can be its own only if a clock was wrong, and a repeat has the same
+        // content.
+        return !search.getUndated()
+                && (!DatedKeys.isDatedAfter(order.getIdempotencyKey(), new OrderRef(copy.getKey()).stamp())
+                        || Storefront.matches(order, StoredOrder.view(copy, 0)));
     }
 
     private static Reply.Builder goOn(KeySearch.Builder search) {
