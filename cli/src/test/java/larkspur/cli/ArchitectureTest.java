@@ -11,19 +11,28 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.JavaMember;
+import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchCondition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import larkspur.platform.PeriodicJobs;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,6 +168,52 @@ class ArchitectureTest {
                 .haveNameNotMatching("larkspur\\.intake\\.Finish")
                 .should(usesMember("set a subject's state", "larkspur\\.spi\\.Transaction\\.set"))
                 .check(PRODUCT);
+    }
+
+    /**
+     * A class of the server whose timer sets itself again is one of the {@code PeriodicJobs}. Name it here only if it ends with its task, or
+     * if another finding shows its trouble.
+     */
+    @Test
+    void theHealthReportJudgesEveryJobThatRepeats() {
+        String others = """
+                Archive Archivist Attempt BacklogAuditor Backup Batch CheckedAdapter ErasureSweeper Feed Inquiry
+                KeyConfirmation KeyFreshness Labels LastFlush LoweredLimit NodeMetrics Opening OwnOptions
+                PaymentClocks PeerReadCheck ProviderAddresses Rehearsal Resealer RollCall SealedFileRestore
+                SettingMarks SettingsWatch ShardProbe ShardRollCall Shipper StoreWorker Sweep SweepBatch WarmUpTraffic
+                ReturnedRefunds""";
+
+        assertThat(PRODUCT
+                        .that(resideInAnyPackage(packages(Stream.of("archive", "backup", "feed", "node", "providers"))))
+                        .stream()
+                        .filter(type -> type.getMethods().stream().anyMatch(ArchitectureTest::schedulesItself))
+                        .filter(type -> type.getFields().stream()
+                                .noneMatch(field -> field.getRawType().isEquivalentTo(PeriodicJobs.Job.class)))
+                        .map(JavaClass::getSimpleName))
+                .as("classes that repeat a job, and must have a PeriodicJobs.Job or be named in this test")
+                .isSubsetOf(others.split("\\s"));
+    }
+
+    /** A lambda's calls count as those of the method that it is written in. */
+    private static boolean schedulesItself(JavaMethod method) {
+        if (method.getMethodCallsFromSelf().stream()
+                .noneMatch(call -> call.getName().equals("schedule"))) {
+            return false;
+        }
+        Set<JavaMember> reached = new HashSet<>();
+        Deque<JavaCodeUnit> left = new ArrayDeque<>(List.of(method));
+        while (!left.isEmpty()) {
+            for (JavaAccess<?> access : left.pop().getAccessesFromSelf()) {
+                if (access.getTargetOwner()
+                                .getPackageName()
+                                .equals(method.getOwner().getPackageName())
+                        && access.getTarget().resolveMember().orElse(null) instanceof JavaCodeUnit next
+                        && reached.add(next)) {
+                    left.push(next);
+                }
+            }
+        }
+        return reached.contains(method);
     }
 
     @Test

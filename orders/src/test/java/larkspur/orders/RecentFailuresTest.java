@@ -6,16 +6,13 @@ import java.time.Duration;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Request;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The count of refunds that the health report says have failed in the last hour. */
 class RecentFailuresTest {
     private final RulesBench bench = new RulesBench(1, 1000);
 
     @Test
-    @ExpectedToFail(value = "Failures add up while no hour passes without one", withExceptions = KnownFailure.class)
     void aRefundThatFailedHoursAgoIsNotCounted() {
         for (int failure = 0; failure < 5; failure++) {
             bench.elapsedMillis += Duration.ofMinutes(50).toMillis();
@@ -26,7 +23,7 @@ class RecentFailuresTest {
         long recent = bench.ask(Request.newBuilder().setReadBacklog(true)).getRecentlyFailedRefunds();
 
         assertThat(recent).isPositive();
-        KnownFailure.of(() -> assertThat(recent).isEqualTo(2));
+        assertThat(recent).isEqualTo(2);
     }
 
     private void failARefund(String key) {

@@ -245,6 +245,9 @@ final class Problem extends RuntimeException {
             case NOT_NOTED ->
                 unavailable(
                         "No provider has taken a note of the cancellation, dismissal, pass, refund or shipment yet, or the new card is still being charged. It goes on by itself. Ask again later, under the same key.");
+            case NO_ROOM_TO_PASS ->
+                unavailable(
+                        "Too many orders are waiting to settle, so this one stays in its wait for now. Ask again later.");
             case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,

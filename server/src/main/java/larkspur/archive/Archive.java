@@ -22,6 +22,7 @@ import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Network;
+import larkspur.platform.PeriodicJobs;
 import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ public final class Archive {
     private final StoreWorker reads;
     private final StoreWorker writes;
     private final Loop loop;
+    private final PeriodicJobs jobs;
     private final Network network;
     private final RandomGenerator random;
     private final Intakes intakes;
@@ -92,6 +94,7 @@ public final class Archive {
     /** Until the settings name a store it does nothing, but to say that any archived order is unavailable. */
     public Archive(
             Loop loop,
+            PeriodicJobs jobs,
             Network network,
             RandomGenerator random,
             MemoryBudget budget,
@@ -100,6 +103,7 @@ public final class Archive {
             Function<StoreAddress, SecondCopies> openSecond,
             Supplier<Duration> eraseWithin) {
         this.loop = loop;
+        this.jobs = jobs;
         this.network = network;
         this.random = random;
         this.intakes = intakes;
@@ -200,13 +204,13 @@ public final class Archive {
         StoreWorker checks =
                 newWorker(setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
-                loop, random, intakes, labels, checks, setup.sizes().betweenChecks());
+                loop, jobs, random, intakes, labels, checks, setup.sizes().betweenChecks());
         loop.execute(scrubber::rest);
         RollCall rollCall = new RollCall(loop, intakes, labels, checks, scrubber::suspect);
         loop.execute(rollCall::rest);
         Finder finder = new Finder(objectStore::current, file -> loop.execute(() -> scrubber.suspect(file)));
         reader = new Reader(loop, intakes::folderOf, finder, reads);
-        ArchiveRecall restorer = new ArchiveRecall(loop, intakes, reader);
+        ArchiveRecall restorer = new ArchiveRecall(loop, jobs, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker erasures = newWorker(setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);

@@ -8,17 +8,23 @@ import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Restore;
 import larkspur.platform.Loop;
+import larkspur.platform.PeriodicJobs;
 
 /** Brings back the archived orders for which events are waiting, in the shards that this node leads. */
 final class ArchiveRecall {
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
     private final Loop loop;
+    private final PeriodicJobs.Job job;
     private final Intakes intakes;
     private final Reader reader;
+    private boolean passedOneOver;
 
-    ArchiveRecall(Loop loop, Intakes intakes, Reader reader) {
+    ArchiveRecall(Loop loop, PeriodicJobs jobs, Intakes intakes, Reader reader) {
         this.loop = loop;
+        this.job = jobs.add("the fetching of archived orders for which events wait", PATIENCE);
         this.intakes = intakes;
         this.reader = reader;
     }
@@ -30,6 +36,12 @@ final class ArchiveRecall {
                 return;
             }
         }
+        if (passedOneOver) {
+            job.failed("an order could not be read from the archive");
+        } else {
+            job.succeeded();
+        }
+        passedOneOver = false;
         loop.schedule(PERIOD, () -> visitFrom(0));
     }
 
@@ -45,6 +57,7 @@ final class ArchiveRecall {
     private void restore(int shard, Lookup wanted) {
         reader.find(shard, wanted, true, found -> {
             if (!found.whole()) {
+                passedOneOver = true;
                 visit(shard, wanted.getTo());
                 return;
             }

@@ -23,6 +23,7 @@ import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Loop;
+import larkspur.platform.PeriodicJobs;
 import larkspur.platform.ShardRange;
 import larkspur.spi.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * from its other copy. It stores nothing, and begins each shard at a random place, so a node that restarts often still reaches all of it.
  */
 final class Scrubber {
+    private static final Duration LONGEST_STEP = Duration.ofMinutes(30);
     private static final Duration REST = Duration.ofSeconds(1);
 
     /** A file that failed is read again this often, which keeps the alarm on until it is mended. */
@@ -92,6 +94,7 @@ final class Scrubber {
     }
 
     private final Loop loop;
+    private final PeriodicJobs.Job job;
     private final RandomGenerator random;
     private final Intakes intakes;
     private final Labels labels;
@@ -106,6 +109,7 @@ final class Scrubber {
 
     Scrubber(
             Loop loop,
+            PeriodicJobs jobs,
             RandomGenerator random,
             Intakes intakes,
             Labels labels,
@@ -113,13 +117,16 @@ final class Scrubber {
             Duration betweenRounds) {
         this.betweenRounds = betweenRounds;
         this.loop = loop;
+        this.job = jobs.add("the checking of the archive's files", LONGEST_STEP);
         this.random = random;
         this.intakes = intakes;
         this.labels = labels;
         this.archiveWorker = archiveWorker;
     }
 
+    /** A file that fails its check has a finding of its own, so any step that ends is a success. */
     void rest() {
+        job.succeeded();
         loop.schedule(REST, this::step);
     }
 

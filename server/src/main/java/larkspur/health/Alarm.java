@@ -30,10 +30,12 @@ public enum Alarm {
     // Work.
     ORDER_WAITING(CRITICAL, "runbook.md#slow-settling"),
     WORK_LATE(CRITICAL, "runbook.md#slow-settling"),
+    JOB_LATE(WARNING, "runbook.md#job-late"),
     DEAD_LETTERS(CRITICAL, "runbook.md#stuck-orders"),
     REFUND_FAILED(WARNING, "runbook.md#refund-failed"),
     BACKLOG_FILLING(CRITICAL, "runbook.md#backlog-filling"),
     BACKLOG_FULL(CRITICAL, "runbook.md#backlog-filling"),
+    WAITING_FULL(CRITICAL, "waits.md#many-waiting-orders"),
 
     // Shards and replicas.
     SHARD_CLOSED(CRITICAL, "runbook.md#shard-closed"),

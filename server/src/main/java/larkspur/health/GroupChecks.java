@@ -18,6 +18,9 @@ public final class GroupChecks {
     /** A healthy order settles in about a second. This leaves room for one call that times out, and for its retry. */
     private static final Duration LATE = Duration.ofSeconds(15);
 
+    /** Timeouts give way to new orders. */
+    private static final Duration TIMER_LATE = Duration.ofMinutes(1);
+
     private static final Duration FEED_LATE = Duration.ofMinutes(1);
 
     private GroupChecks() {}
@@ -59,10 +62,11 @@ public final class GroupChecks {
             // A bank may take days over a refund, and nobody here can hurry it.
             boolean withTheBank = work.pending() && work.kind().equals(Operation.REFUND.word());
             findings.oldest(withTheBank ? "refund that the provider is working on" : kind, work.ageMillis());
-            if (!withTheBank && work.ageMillis() >= LATE.toMillis()) {
-                findings.raise(Alarm.WORK_LATE, "The oldest " + kind + " has waited {age}.")
+            boolean ofTimer = work.kind().equals(OldestWork.TIMEOUT);
+            if (!withTheBank && work.ageMillis() >= (ofTimer ? TIMER_LATE : LATE).toMillis()) {
+                findings.raise(ofTimer ? Alarm.JOB_LATE : Alarm.WORK_LATE, "The oldest " + kind + " has waited {age}.")
                         .setSubject(kind)
-                        .setSeverity(work.replayed() ? Finding.Severity.WARNING : Finding.Severity.CRITICAL)
+                        .setSeverity(work.replayed() || ofTimer ? Finding.Severity.WARNING : Finding.Severity.CRITICAL)
                         .setAgeMillis(work.ageMillis())
                         .setDetail(work.error().isEmpty() ? "" : "At its last attempt: " + work.error() + ".");
             }
@@ -102,6 +106,12 @@ public final class GroupChecks {
             findings.raise(Alarm.BACKLOG_FULL, "New orders are refused with backlog_full in {count shard}.")
                     .setCount(1)
                     .setDetail("That lasts until orders have finished.");
+        }
+        // A limit of 0 turns waits off on purpose.
+        if (reading.getWaitsFull() && backlog.getWaiting() > 0) {
+            findings.raise(Alarm.WAITING_FULL, "New orders with waits are refused with waiting_full in {count shard}.")
+                    .setCount(1)
+                    .setDetail("That lasts until orders have left their waits, or waiting-limit is raised.");
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
+import larkspur.platform.PeriodicJobs;
 
 /** What a node judges of its own {@link NodeReport}: its replicas, its gates, and its part in the backup and the archive. */
 public final class NodeChecks {
@@ -61,6 +62,14 @@ public final class NodeChecks {
             findings.raise(Alarm.ARCHIVE_LATE, "Archiving is late: a shard has not been swept whole for {age}.")
                     .setAgeMillis(delays.overdue().toMillis());
         }
+    }
+
+    public static void judgeJobs(PeriodicJobs jobs, Findings findings) {
+        jobs.late()
+                .forEach(job -> findings.raise(Alarm.JOB_LATE, "For {age}, " + job.name() + " has not succeeded.")
+                        .setSubject(job.name())
+                        .setAgeMillis(job.age().toMillis())
+                        .setDetail(job.error().isEmpty() ? "" : "At its last attempt: " + job.error() + "."));
     }
 
     /** Takes how long erased data may have stayed in this node's files, as a share of {@code erase-within}. */

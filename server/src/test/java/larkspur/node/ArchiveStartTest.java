@@ -23,6 +23,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.PeriodicJobs;
 import larkspur.platform.ShardMap;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,7 @@ class ArchiveStartTest {
     private static Archive start(Simulation simulation, StoreThreads writes) {
         return new Archive(
                 simulation.loop(),
+                new PeriodicJobs(simulation.loop()),
                 simulation.start(0).network(),
                 simulation.newRandom(),
                 new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),

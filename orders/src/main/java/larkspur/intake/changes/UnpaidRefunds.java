@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Refund;
 import larkspur.intake.orders.OrderKeys;
@@ -27,6 +28,8 @@ public final class UnpaidRefunds {
 
     /** Larkspur can't know when the customer has been paid by other means, so the health report names a failure only for this long. */
     private static final Duration FAILURE_REPORTED_FOR = Duration.ofHours(1);
+
+    private static final long MINUTE_MILLIS = 60_000;
 
     /** Each failure looks at so many rows for ones that are too old, so the table is bounded without any upkeep. */
     private static final int SWEPT_BY_A_FAILURE = 4;
@@ -115,13 +118,20 @@ public final class UnpaidRefunds {
     }
 
     public static long recentFailures(Transaction tx) {
-        return recentIn(tx, Tables.REFUND_FAILURES.getOrEmpty(tx, ByteString.EMPTY));
+        return sumOf(recentIn(tx, Tables.REFUND_FAILURES.getOrEmpty(tx, ByteString.EMPTY)));
     }
 
-    private static long recentIn(Transaction tx, RefundFailures failures) {
-        return tx.elapsedMillis() - failures.getLastMillis() < FAILURE_REPORTED_FOR.toMillis()
-                ? failures.getInARow()
-                : 0;
+    private static Map<Long, Long> recentIn(Transaction tx, RefundFailures failures) {
+        Map<Long, Long> recent = new TreeMap<>(
+                failures.getRecentCount() > 0
+                        ? failures.getRecentMap()
+                        : Map.of(failures.getLastMillis(), failures.getInARow()));
+        recent.keySet().removeIf(millis -> tx.elapsedMillis() - millis >= FAILURE_REPORTED_FOR.toMillis());
+        return recent;
+    }
+
+    private static long sumOf(Map<Long, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static void add(Table<UnpaidRefund> table, StoredOrder order, Refund refund, long amount) {
@@ -140,8 +150,12 @@ public final class UnpaidRefunds {
 
     private static void countFailure(Transaction tx) {
         RefundFailures before = Tables.REFUND_FAILURES.getOrEmpty(tx, ByteString.EMPTY);
-        RefundFailures.Builder after =
-                RefundFailures.newBuilder().setInARow(recentIn(tx, before) + 1).setLastMillis(tx.elapsedMillis());
+        Map<Long, Long> recent = recentIn(tx, before);
+        recent.merge(Math.ceilDiv(tx.elapsedMillis(), MINUTE_MILLIS) * MINUTE_MILLIS, 1L, Long::sum);
+        RefundFailures.Builder after = RefundFailures.newBuilder()
+                .putAllRecent(recent)
+                .setInARow(sumOf(recent))
+                .setLastMillis(tx.elapsedMillis());
         List<ByteString> old = new ArrayList<>();
         int[] rows = {0};
         Tables.FAILED_REFUNDS.scan(tx, ByteString.EMPTY, before.getSweptTo(), (key, refund) -> {

@@ -63,6 +63,7 @@ public final class FeedDivider implements Divider {
                 tx,
                 bounds.toBuilder()
                         .setAside(SetAside.divide(tx, half))
+                        .setAsideSince(SetAside.firstTime(tx))
                         .setBlanks(earlierBlanks + others.size())
                         .setBlanksThrough(bounds.getLast())
                         .setDiscarded(half.isChild() ? 0 : bounds.getDiscarded())

@@ -69,7 +69,7 @@ public final class FeedOutbox {
         }
         page.setLast(bounds.getGone()).setAnyAside(bounds.getAside() > 0);
         if (request.hasAsideFrom()) {
-            SetAside.fill(tx, page, request.getAsideFrom());
+            SetAside.fill(tx, bounds, page, request.getAsideFrom());
         } else {
             fill(tx, bounds, page);
         }

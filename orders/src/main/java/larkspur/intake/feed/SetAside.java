@@ -30,9 +30,7 @@ final class SetAside {
                 Tables.FEED_NOTES.getOrEmpty(tx, key).toBuilder()
                         .addEvents(event)
                         .build());
-        if (bounds.getAside() == 0) {
-            bounds.setAsideSince(event.getAt());
-        }
+        bounds.setAsideSince(bounds.getAside() == 0 ? event.getAt() : Math.min(bounds.getAsideSince(), event.getAt()));
         bounds.setAside(bounds.getAside() + 1);
     }
 
@@ -52,10 +50,25 @@ final class SetAside {
                     tx, key, FeedNote.newBuilder().addAllEvents(left).build());
         }
         bounds.setAside(bounds.getAside() - before.size() + left.size());
+        if (before.stream().anyMatch(event -> event.getAt() <= bounds.getAsideSince())) {
+            bounds.setAsideSince(firstTime(tx));
+        }
+    }
+
+    /** Stands in for the time of the oldest event once that has gone. Each round of retries then {@linkplain #fill finds} any older one. */
+    static long firstTime(Transaction tx) {
+        long[] at = {0};
+        Tables.FEED_NOTES.scan(tx, PREFIX, ByteString.EMPTY, (_, note) -> {
+            if (note.getEventsCount() > 0) {
+                at[0] = note.getEvents(0).getAt();
+            }
+            return at[0] == 0;
+        });
+        return at[0];
     }
 
     /** Adds whole orders' events, from one order's key on. */
-    static void fill(Transaction tx, FeedPage.Builder page, ByteString from) {
+    static void fill(Transaction tx, FeedBounds.Builder bounds, FeedPage.Builder page, ByteString from) {
         int[] bytes = {0};
         Tables.FEED_NOTES.scan(tx, PREFIX, PREFIX.concat(from), (_, note) -> {
             page.setMore(page.getEventsCount() > 0
@@ -67,6 +80,7 @@ final class SetAside {
             }
             return !page.getMore();
         });
+        page.getEventsList().forEach(event -> bounds.setAsideSince(Math.min(bounds.getAsideSince(), event.getAt())));
     }
 
     static void discard(Transaction tx) {

@@ -168,7 +168,7 @@ public final class Storefront {
     }
 
     /** Compares all that the order still has. An erasure leaves its lines and money, and a restore may leave only its money, or nothing. */
-    private static boolean matches(PlaceOrder request, Order earlier) {
+    static boolean matches(PlaceOrder request, Order earlier) {
         PackedBasket kept = PackedBasket.of(earlier.getBasket());
         if (kept.lines() > 0) {
             return earlier.getBasket()

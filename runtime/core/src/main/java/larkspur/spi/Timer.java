@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Timer<M>(Table<M> table) {
     /** A timeout whose handler throws is put off by this much, so that it holds up no other. */
-    private static final long PAUSE_AFTER_A_FAILURE_MILLIS = 10_000;
+    public static final long PAUSE_AFTER_A_FAILURE_MILLIS = 10_000;
 
     /** Another shard's rows cost only a delete. After five splits nearly all of a shard's old rows are such. */
     private static final int DROPPED_AT_A_TIME = 500;
@@ -76,6 +76,7 @@ public record Timer<M>(Table<M> table) {
      * @return whether more may be due
      */
     public boolean fire(Transactions store, ToLongFunction<Transaction> clock, int most, Handler<M> handler) {
+        store.watch(this, clock);
         List<Timeout<M>> due = new ArrayList<>();
         List<Timeout<M>> foreign = new ArrayList<>();
         store.attempt(tx -> {
@@ -98,6 +99,7 @@ public record Timer<M>(Table<M> table) {
                     })
                     .isEmpty();
             if (threw) {
+                store.noteFailedTimeout();
                 store.attempt(tx -> {
                     cancel(tx, timeout.dueMillis, subject);
                     long later = clock.applyAsLong(tx) + PAUSE_AFTER_A_FAILURE_MILLIS;
@@ -110,6 +112,16 @@ public record Timer<M>(Table<M> table) {
             }
         });
         return someAreLeft || due.size() == most || foreign.size() == DROPPED_AT_A_TIME;
+    }
+
+    /** For how long the earliest row has been due, or 0. */
+    public long overdueMillis(Rows rows, long nowMillis) {
+        long[] due = {nowMillis};
+        scan(rows, earliest -> {
+            due[0] = earliest.dueMillis;
+            return false;
+        });
+        return Math.max(0, nowMillis - due[0]);
     }
 
     /** For a timer whose few and short timeouts are all that keeps their subjects open, so that a split must read them. */

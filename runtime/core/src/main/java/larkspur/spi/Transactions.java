@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Runs pieces of background work one after another, each as a transaction of its own, so one that throws stops no other. */
 public interface Transactions {
@@ -41,6 +42,12 @@ public interface Transactions {
         }
         return false;
     }
+
+    /** Has the health report tell how far behind the timer is, by this clock. */
+    default void watch(Timer<?> timer, ToLongFunction<Transaction> clock) {}
+
+    /** The handler of a timeout has thrown. */
+    default void noteFailedTimeout() {}
 
     /** False while the node is busy, as in a sale. Work that can wait should then go slowly. */
     default boolean hasTimeToSpare() {

@@ -1,23 +1,46 @@
 package larkspur.engine;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import larkspur.engine.calls.OldestWork;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
+import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
 /** Runs the pieces of a service's own upkeep in its store. */
 final class Pieces implements Transactions {
     private final ServiceStore store;
+    private final TimerAges timers;
     private long periodNanos;
     private boolean fetching;
 
     Pieces(ServiceStore store) {
         this.store = store;
+        this.timers = new TimerAges(store.elapsedMillis());
+    }
+
+    /** A store that is not working fires no timer, and has a finding of its own. */
+    void addOldestTimeout(List<OldestWork> oldest) {
+        if (store.fence().isWorking()) {
+            var _ = store.attempt(tx -> timers.look(tx).ifPresent(oldest::add));
+        }
+    }
+
+    @Override
+    public void watch(Timer<?> timer, ToLongFunction<Transaction> clock) {
+        timers.watch(timer, clock);
+    }
+
+    @Override
+    public void noteFailedTimeout() {
+        timers.threw(store.elapsedMillis());
     }
 
     /** Takes the time since the last upkeep. */

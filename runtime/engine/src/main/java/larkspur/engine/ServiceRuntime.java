@@ -150,6 +150,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     List<OldestWork> oldestWork() {
         List<OldestWork> oldest = new ArrayList<>(dispatcher == null ? List.of() : dispatcher.oldestCalls());
         rowAges.forEach(ages -> ages.look(store.rows(), store.elapsedMillis()).ifPresent(oldest::add));
+        pieces.addOldestTimeout(oldest);
         return oldest;
     }
 

@@ -82,7 +82,6 @@ class MisleadingFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The age counts from the first event ever set aside", withExceptions = KnownFailure.class)
     void theFeedIsNoFurtherBehindThanItsOldestEvent() {
         Duration behind = Shop.outcome(SMALL, receiver, shop -> {
             receiver.refusedCustomers.addAll(List.of("customer-1", "customer-2"));
@@ -102,7 +101,7 @@ class MisleadingFeedTest {
             return Duration.ofMillis(feed.required("lag_ms").asLong());
         });
 
-        KnownFailure.of(() -> assertThat(behind).isLessThan(Duration.ofSeconds(80)));
+        assertThat(behind).isLessThan(Duration.ofSeconds(80));
     }
 
     private List<FeedEvent> challenges() {

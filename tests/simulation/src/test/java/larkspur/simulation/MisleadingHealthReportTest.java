@@ -13,13 +13,15 @@ import larkspur.api.Topology;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
+import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
+import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: the health report gives an all-clear that it should not, or a wrong count. */
+/** Trouble that fails no call at the moment, and must withhold the all-clear all the same. */
 class MisleadingHealthReportTest {
     private static final Plan PLAN = Watch.plan(3, 1);
 
@@ -40,7 +42,6 @@ class MisleadingHealthReportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No finding covers the limit on waiting orders", withExceptions = KnownFailure.class)
     void thereIsNoAllClearWhileAShardIsAtItsWaitingLimit() {
         String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
             assertThat(FeedTest.change(shop, Map.of("waiting_limit", "1"))).isEqualTo(new Topology.Done());
@@ -58,7 +59,29 @@ class MisleadingHealthReportTest {
             return shown;
         });
 
-        KnownFailure.of(() -> assertThat(status).isNotEqualTo("ok"));
+        assertThat(status).isNotEqualTo("ok");
+    }
+
+    /** Timeouts wait while half of the backlog's limit is in use. */
+    @Test
+    void timeoutsThatAreLongOverdueAreNamed() {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""), 1, 10, Duration.ofMinutes(10), Duration.ofSeconds(1), SimulatedCluster.SMALL, 10);
+        Shop.run(plan, Plant.NONE, shop -> {
+            beginAtAnAllClear(shop);
+            WaitsTest.place(shop, "payment", Duration.ofSeconds(10), "cancel");
+            shop.takeDown(Provider.PAYMENT);
+            shop.place(6);
+            shop.idle(60);
+            assertThat(shop.get("/v1/health").findValuesAsString("kind")).doesNotContain("job_late");
+
+            shop.idle(20);
+
+            assertThat(shop.get("/v1/health").findValuesAsString("kind")).contains("job_late");
+            shop.heal();
+            shop.idle(70);
+            shop.await("/v1/health", Watch::isAllClear);
+        });
     }
 
     /** A minute of the report's status, after five minutes in which that list has had an empty object for its body. */

@@ -9,4 +9,7 @@ package larkspur.engine.calls;
  * @param ageMillis may be short of the true age after a change of leader, and is never over it
  * @param error what its last attempt met, or ""
  */
-public record OldestWork(String kind, boolean replayed, boolean pending, long ageMillis, String error) {}
+public record OldestWork(String kind, boolean replayed, boolean pending, long ageMillis, String error) {
+    /** The kind of a timer's row that is due. */
+    public static final String TIMEOUT = "timeout";
+}
