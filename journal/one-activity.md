@@ -22,6 +22,7 @@ A recovery does not read a waiting order of which the providers have heard nothi
 | **Ask the other provider for the note itself, after a second** | Chosen. The order leaves its wait, and gets the ordinary attempts, budget and replay. A pass also gets 202 in an outage |
 
 If no provider answers, nobody outside can witness the order's state. It can then be stuck, or safe from going back, or spared parking, but only two of the three. It shows its reason and attempts, and stays `pending`. A free order is in that case whenever the warehouse is down.
+[A later design](stuck-in-a-wait.md) makes most such orders stuck.
 A restore to before its note was asked for shows `attempt: 1` again, if no provider has returned meanwhile. A challenge needs no witness, since every recovery takes it up, so it is given up with the budget.
 
 No step reports a failed follow-up. Intake blames a provider when an answer is 2.5 s late and that step tells of failing calls. Another order's failures can therefore get a slow provider blamed for a moment.
@@ -32,7 +33,7 @@ A model tester showed that the first version voided challenges which their shopp
 
 The question now has the same budget and the same retry policy (`Caller.hasBudget`), so payment gives the challenge up only when a try that began after the budget's end has failed. Intake's timer remains for a question that gets no turn, as after a cold start in an outage, and fires a minute later. A second question at the budget's end was not built, since intake could take the answer to one for the answer to the other. `HeldUpWaitsTest.passedChallengesGoOnIfPaymentReturnsLateInTheBudget` failed before this change.
 
-That minute is a guess, and no proof. A question that waits longer for its turn at a provider that has returned is still given up without a last try.
+That minute was a guess, and [gave challenges up while payment was up](bugs/challenge-given-up-while-payment-is-up.md).
 
 ## Old and new rules on the same seeds
 

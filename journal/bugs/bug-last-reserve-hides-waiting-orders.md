@@ -20,7 +20,11 @@ We had taken that for a rare case. But a stall also stops the steps, so within t
 
 **Cost.** It needs cluster version 5. A stall of a moment, as in a merge on a short disk, can turn all of a step's waiting orders to `delayed`.
 
+## Holds that expire
+
+An order whose hold had expired still got 503 in a stall (B84), since the end of a hold belongs to one order. From cluster version 7 the read writes one mark for the shard instead: every hold that expires by this time has ended. An order derives its hold and its version from that mark.
+`withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` was expected to fail, and passes. It costs an order with a hold one look at a cell that is in memory, at each change.
+
 ## Still open
 
-The end of a hold belongs to one order, so no mark for a step can stand for it, and the stored order would claim a hold that may be gone. Such a read still gets 503 in a stall. So does one that must say whether its node has heard a provider's time.
-`withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` is expected to fail.
+A read that must say whether its node has heard a provider's time still gets 503 in a stall.

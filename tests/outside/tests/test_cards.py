@@ -64,6 +64,17 @@ class CardsTest(unittest.TestCase):
         record.calls.append(call("card", 2.06, view("good"), status=202, order="good", card="tok_c"))
         self.assertIn("was not tried", stories(record))
 
+    def test_only_an_answer_that_found_its_order_stuck_excuses_the_repeats(self) -> None:
+        for first, wrong in (([view("good", status="stuck")], False), ([], True)):
+            record = second_card()
+            record.calls += [
+                call("card", 1.3, *first, end=1.4, status=202 if first else 503, order="good", card="tok_c"),
+                read(1.5, "good", status="stuck" if first else "pending"),
+                read(1.7, "good", status="stuck"),
+                call("card", 2.06, view("good"), status=202, order="good", card="tok_c"),
+            ]
+            self.assertEqual(wrong, "was not tried" in stories(record))
+
     def test_a_decline_rejects_only_when_no_try_or_no_time_is_left(self) -> None:
         self.assertEqual("", stories(declined_at(6.1)))
         self.assertIn("a try and time left", stories(declined_at(5)))

@@ -5,7 +5,7 @@
 
 from itertools import groupby
 
-from ..record import Entry, Letter
+from ..record import Call, Entry, Letter
 from .checkouts import had_its_renewal_declined
 from .evidence import Evidence, Order, group
 from .restores import forgotten
@@ -38,13 +38,22 @@ def each_card_is_tried_once_and_in_its_turn(evidence: Evidence, verdicts: Verdic
         verdicts.expect("D27", once, "a declined card was tried again", *story)
 
 
+def _may_have_found_it_stuck(order: Order, call: Call) -> bool:
+    """Its answer says so, or may have been lost at a time after which the order was never seen pending."""
+    if call.views:
+        return call.views[0].status == "stuck"
+    later = [seen.view.status for seen in order.sightings if seen.start > call.end]
+    return call.status in (0, 503) and "pending" not in later
+
+
 def an_answer_tells_how_its_card_fared(evidence: Evidence, verdicts: Verdicts) -> None:
-    """Unless the order has been stuck with it, since payment was down."""
+    """A card that finds its order stuck is kept for the replay, and its repeats get the same answer."""
     for call in (call for call in evidence.calls["card"] if call.views):
-        order, view = evidence.orders[call.order], call.views[0]
+        order = evidence.orders[call.order]
         tried = any(_card(entry) == call.card and entry.at < call.end for entry in _authorizations(order))
-        untried = view.status == "replaying" or any(seen.view.status == "stuck" for seen in order.sightings)
-        verdicts.expect("D27", tried or untried, "202 for a card that was not tried", call, *order.entries)
+        asked = [each for each in order.cards if each.card == call.card and each.start < call.end]
+        kept = any(_may_have_found_it_stuck(order, each) for each in asked)
+        verdicts.expect("D27", tried or kept, "202 for a card that was not tried", call, *order.entries)
 
 
 def _was_ended_by_a_restore(evidence: Evidence, order: Order, last: Entry) -> bool:

@@ -28,7 +28,9 @@ public enum Decision {
     /** One of the order's waits has been passed. The note's number is the wait's place in the order. From cluster version 6. */
     PASSED,
     /** A waiting order's hold is about to be renewed. The number is the order's count of replays. From cluster version 6. */
-    RENEWAL;
+    RENEWAL,
+    /** A waiting order is about to read stuck, so a recovery must park it. From cluster version 7. */
+    STUCK;
 
     private static final String DUPLICATE = "-duplicate";
     private static final String TIMED_OUT = "-timedout";

@@ -92,6 +92,15 @@ public record OrderRef(ByteString key) {
         return UnsafeByteOperations.unsafeWrap(startKey(customer, 0));
     }
 
+    /** Whether these bytes are laid out as one whole key, with nothing after it. */
+    public static boolean isKey(ByteString bytes) {
+        int endOfName = HASH_BYTES;
+        while (endOfName < bytes.size() && bytes.byteAt(endOfName) != 0) {
+            endOfName++;
+        }
+        return bytes.size() == endOfName + 1 + Long.BYTES;
+    }
+
     private static byte[] startKey(String customer, int moreBytes) {
         byte[] name = customer.getBytes(UTF_8);
         // A zero ends the name.

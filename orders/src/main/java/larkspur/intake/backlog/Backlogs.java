@@ -247,6 +247,7 @@ public final class Backlogs {
         Totals.Builder child = Totals.newBuilder()
                 .setLastStamp(whole.getLastStamp())
                 .setRetryBudgetMillis(whole.getRetryBudgetMillis())
+                .setHoldsLapsedThrough(whole.getHoldsLapsedThrough())
                 .setAccepted(report(tx).getSettled() / 2);
         List<Long> pendingStamps = new ArrayList<>();
         childs.forEach((order, tally) -> {

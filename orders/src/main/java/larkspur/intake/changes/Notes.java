@@ -8,6 +8,7 @@ import larkspur.intake.feed.Partitioning;
 import larkspur.intake.orders.PendingChanges;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.waits.Passes;
+import larkspur.intake.waits.SpentBudgets;
 import larkspur.intake.waits.Timeouts;
 
 /**
@@ -36,6 +37,7 @@ public final class Notes {
         switch (noted.decision()) {
             case PASSED -> Passes.noted(order, noted.number());
             case RENEWAL -> Timeouts.renewalNoted(order, noted.number());
+            case STUCK -> SpentBudgets.answered(order, noted.failed());
             case ERASED -> ErasureNotes.noted(order.tx(), order.ref());
             case CANCELLED, DISMISSED, REFUND, SHIPMENT -> {
                 if (order.state().wishes(noted.decision())) {

@@ -91,15 +91,19 @@ public final class Wishes {
         switch (wish.decision()) {
             case CANCELLED -> OrderSaga.advance(order, new Fact.Cancelled(wish.reason()));
             case DISMISSED -> dismiss(order, wish.steps());
-            case REFUND, SHIPMENT, ERASED, PASSED, RENEWAL ->
+            case REFUND, SHIPMENT, ERASED, PASSED, RENEWAL, STUCK ->
                 throw new IllegalStateException(wish.decision().word() + " is no wish of the whole order");
         }
     }
 
-    /** News that intake has parked may be any distance ahead of the order's own step. So may news that is on its way, and shipping allows for that itself. */
+    /**
+     * News that intake has parked may be any distance ahead of the order's own step, though not past a wait. So may news that is on its way,
+     * and shipping allows for that itself.
+     */
     private static boolean mayBeBooked(OrderState order) {
         return order.step.getNumber() >= Step.SHIPPING_VALUE
-                || order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+                || (!order.isHeldBack()
+                        && order.trouble.letters().stream().anyMatch(letter -> letter.getStep() == Step.DONE));
     }
 
     private static void dismiss(StoredOrder order, List<Step> steps) {

@@ -123,6 +123,15 @@ public final class Attempts {
         return blame;
     }
 
+    public static boolean isDown(Transaction tx, Step step) {
+        return clock(tx, step).getDown();
+    }
+
+    /** For how long the order's step has been down since the order began what it is doing. */
+    static long downMillis(Transaction tx, OrderState order) {
+        return clock(tx, countedStep(order)).getDownMillis() - order.outage.downMillis();
+    }
+
     private static Reason blameOf(Step step, boolean elsewhere) {
         return elsewhere ? Steps.unavailableElsewhere(step) : Steps.unavailable(step);
     }

@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Hold;
+import larkspur.platform.Feature;
 import larkspur.spi.Transaction;
 
 /**
@@ -44,7 +45,11 @@ public final class Overdue {
         }
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
-            order.apply(new Fact.HoldFound(Hold.UNKNOWN, state.holdExpiresAt));
+            if (tx.isStalled() && Feature.LAPSED_HOLDS.isOnAt(tx.clusterVersion())) {
+                LapsedHolds.markThrough(tx, state.holdExpiresAt);
+            } else {
+                order.apply(new Fact.HoldFound(Hold.UNKNOWN, state.holdExpiresAt));
+            }
         }
         if (state.reason != Reason.NO_REASON && Activity.of(state) instanceof Activity.Waiting) {
             // Release 0.6.0 could leave a waiting order its reason. Any change takes that away.

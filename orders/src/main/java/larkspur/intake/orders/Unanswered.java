@@ -13,7 +13,7 @@ import larkspur.spi.Transaction;
  */
 public final class Unanswered {
     /** An answer is late after this long. That leaves the order time to say so within three seconds. */
-    private static final long LATE_MILLIS = 2500;
+    public static final long LATE_MILLIS = 2500;
 
     private static final long SHORTEST_PAUSE_MILLIS = 500;
 
@@ -52,27 +52,33 @@ public final class Unanswered {
         }
     }
 
-    /** Whether the budget is spent, and the time for a last try is over too. */
-    public static boolean hasMissedLastTry(StoredOrder order) {
-        return order.state().retries.failingSince() != 0
-                && failingMillis(order) >= Attempts.budgetMillis(order.tx()) + LAST_TRY_MILLIS;
+    public static boolean hasSpentBudget(StoredOrder order) {
+        return order.state().retries.failingSince() != 0 && failingMillis(order) >= Attempts.budgetMillis(order.tx());
     }
 
-    /** When to {@link #count} again, on the store's elapsed time. It is 0 once the last try is missed. */
+    /** Whether payment is down, and has been for the budget and the time for a last try. A wait for a turn at a provider that is back costs nothing. */
+    public static boolean hasMissedLastTry(StoredOrder order) {
+        return hasSpentBudget(order) && Attempts.isDown(order.tx(), Step.PAYMENT) && millisToLastTry(order) <= 0;
+    }
+
+    private static long millisToLastTry(StoredOrder order) {
+        return Attempts.budgetMillis(order.tx()) - Attempts.downMillis(order.tx(), order.state()) + LAST_TRY_MILLIS;
+    }
+
+    /** When to {@link #count} again, on the store's elapsed time. */
     public static long nextLookMillis(StoredOrder order) {
         long now = order.tx().elapsedMillis();
-        if (order.state().retries.failingSince() == 0) {
+        if (order.state().retries.failingSince() == 0 || hasSpentBudget(order)) {
             long age = ageMillis(order);
-            return now
-                    + (age < LATE_MILLIS
-                            ? LATE_MILLIS - age
-                            : Math.clamp(age / PAUSES_IN_A_DELAY, SHORTEST_PAUSE_MILLIS, Backoff.LONGEST_WAIT_MILLIS));
+            long pause = Math.clamp(age / PAUSES_IN_A_DELAY, SHORTEST_PAUSE_MILLIS, Backoff.LONGEST_WAIT_MILLIS);
+            if (Attempts.isDown(order.tx(), Step.PAYMENT) && millisToLastTry(order) > 0) {
+                pause = Math.clamp(millisToLastTry(order), SHORTEST_PAUSE_MILLIS, pause);
+            }
+            return now + (age < LATE_MILLIS ? LATE_MILLIS - age : pause);
         }
         long failing = failingMillis(order);
         long roundEnds = Backoff.of(order.subject().key()).nextAttemptAt(failing);
-        long budget = Attempts.budgetMillis(order.tx());
-        long next = failing < budget ? Math.min(roundEnds, budget) : budget + LAST_TRY_MILLIS;
-        return hasMissedLastTry(order) ? 0 : now + next - failing;
+        return now + Math.min(roundEnds, Attempts.budgetMillis(order.tx())) - failing;
     }
 
     private static long ageMillis(StoredOrder order) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.PaymentWaits;
+import larkspur.intake.waits.SpentBudgets;
 import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
@@ -72,6 +74,9 @@ public final class OrderRecovery implements RecoveryRules {
     private static final int ORDERS_AT_A_TIME = 512;
     private static final int KEY_DIGEST_DIGITS = 28;
 
+    /** No dead letter's key begins so. A place in the timer of the waits follows it. */
+    private static final ByteString PAST_LETTERS = Bytes.ofByte('w');
+
     /** A backup is about a second behind. The rest allows for an election, and for the clocks. */
     private static final Duration LAST_SECONDS = Duration.ofSeconds(10);
 
@@ -88,7 +93,10 @@ public final class OrderRecovery implements RecoveryRules {
 
     private final Consumer<Transaction> stopJobs;
 
-    public OrderRecovery(Consumer<Transaction> stopJobs) {
+    private final Supplier<Duration> retryBudget;
+
+    public OrderRecovery(Supplier<Duration> retryBudget, Consumer<Transaction> stopJobs) {
+        this.retryBudget = retryBudget;
         this.stopJobs = stopJobs;
     }
 
@@ -278,6 +286,9 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
+        if (from.startsWith(PAST_LETTERS)) {
+            return parkOverdue(tx, from.substring(PAST_LETTERS.size()), doubted).map(PAST_LETTERS::concat);
+        }
         UnlistedChanges.noteIfUnlisted(tx);
         if (from.isEmpty() && !RecoveryRow.read(tx).getUpgrading()) {
             List<ByteString> atCheckout = PaymentWaits.takeSome(tx, ORDERS_AT_A_TIME);
@@ -304,9 +315,25 @@ public final class OrderRecovery implements RecoveryRules {
                 take(tx, letter.order().key());
             }
         }
-        return letters.isEmpty()
-                ? Optional.empty()
-                : Optional.of(Bytes.next(letters.getLast().key()));
+        return Optional.of(
+                letters.isEmpty() ? PAST_LETTERS : Bytes.next(letters.getLast().key()));
+    }
+
+    private Optional<ByteString> parkOverdue(Transaction tx, ByteString from, boolean doubted) {
+        if (!Feature.AWAITED_ANSWERS.isOnAt(tx.clusterVersion())) {
+            return Optional.empty();
+        }
+        PageRoom room = new PageRoom(LETTERS_AT_A_TIME);
+        return SpentBudgets.visitOverdue(tx, from, retryBudget.get(), order -> {
+            if (doubted
+                    || UndecidedOrders.find(tx, order.ref()) != null
+                    || !order.state().isHeldBack()) {
+                UndecidedOrders.take(tx, order.ref(), note -> note.setMayHaveBeenParked(true));
+            } else {
+                RecoveredOrder.parkWaiting(order);
+            }
+            return room.takes(order);
+        });
     }
 
     /** An unlisted order may have been replayed since the copy, and have got stuck again without a call. Returns false if it may have ended. */

@@ -87,6 +87,15 @@ final class RecoveredOrder {
         }
     }
 
+    /** For a waiting order that the providers have heard nothing new of, and that may have read stuck all the same. */
+    static void parkWaiting(StoredOrder order) {
+        raiseNumbers(order);
+        Reason reason = Restored.reason(order.tx());
+        DeadLetters.file(order, Step.DONE, reason, Restored.ERROR, false);
+        order.apply(new Fact.Stuck(reason));
+        Restored.markHistory(order);
+    }
+
     /** Raises the order's version and its feed's numbers above any that the lost history can have shown. */
     static void raiseNumbers(StoredOrder order) {
         int timeline = order.tx().timeline();

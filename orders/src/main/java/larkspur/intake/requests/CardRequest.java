@@ -64,7 +64,10 @@ record CardRequest(Request request) implements OrderChange {
         if (!order.state().isFinal() && card.getTokenHash() != CardKeys.hashOf(request.getPaymentToken())) {
             return Refusals.of(Refusal.KEY_REUSED);
         }
-        return switch (Cards.outcomeOf(order.state(), card)) {
+        Cards.keepForReplay(order);
+        PaymentWait.Card present = Cards.find(order.state(), request.getActionKey(), request.getPaymentToken())
+                .orElseThrow();
+        return switch (Cards.outcomeOf(order.state(), present)) {
             case UNDECIDED -> Wishes.awaitNote(order).setRepeated(!request.getWished());
             case TRIED -> Reply.newBuilder().setOrder(order.show()).setRepeated(!request.getWished());
             case NEVER_TRIED -> Refusals.of(Refusal.NO_CARD_NEEDED);

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.events.Decision;
 import larkspur.events.Events;
@@ -120,7 +119,7 @@ public final class OrderSaga {
         on(StockPartlyReserved.class, (order, part) -> reserved(order, part.holdExpiresAt(), part.shortLines()));
         reactions.on(ShipmentBooked.class, Bookings::booked);
         reactions.on(PaymentCaptured.class, (work, _) -> captured(work));
-        onInsisted(DispatchAnswered.class, _ -> Step.SHIPPING, Dispatches::answered);
+        onInsisted(DispatchAnswered.class, Step.SHIPPING, Dispatches::answered);
 
         on(PaymentDeclined.class, PaymentWaits::declined);
         on(ShopperNeeded.class, PaymentWaits::shopperNeeded);
@@ -135,9 +134,14 @@ public final class OrderSaga {
             advance(order, release.foundNone() ? new Fact.NothingHeld() : new Fact.HoldReleased());
         });
 
-        onInsisted(Noted.class, noted -> noted.atWarehouse() ? Step.SHIPPING : Step.PAYMENT, Notes::taken);
-        onInsisted(RefundAnswered.class, _ -> Step.PAYMENT, Refunds::answered);
-        onInsisted(ShipmentNoted.class, _ -> Step.SHIPPING, Shipments::noted);
+        on(Noted.class, (order, noted) -> {
+            if (!noted.failed()) {
+                DeadLetters.removeWarning(order, noted.atWarehouse() ? Step.SHIPPING : Step.PAYMENT);
+            }
+            Notes.taken(order, noted);
+        });
+        onInsisted(RefundAnswered.class, Step.PAYMENT, Refunds::answered);
+        onInsisted(ShipmentNoted.class, Step.SHIPPING, Shipments::noted);
 
         reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
         onFresh(StepDelayed.class, (order, delay) -> {
@@ -238,10 +242,9 @@ public final class OrderSaga {
     }
 
     /** For the answer to a call that a step makes until it has one. */
-    private <E extends OrderEvent> void onInsisted(
-            Class<E> type, Function<E, Step> caller, BiConsumer<StoredOrder, E> handler) {
+    private <E extends OrderEvent> void onInsisted(Class<E> type, Step caller, BiConsumer<StoredOrder, E> handler) {
         on(type, (order, answer) -> {
-            DeadLetters.removeWarning(order, caller.apply(answer));
+            DeadLetters.removeWarning(order, caller);
             handler.accept(order, answer);
         });
     }

@@ -28,12 +28,9 @@ import larkspur.spi.Transactions;
  *
  * <ul>
  *   <li>The other provider is asked for the note too. The order then goes on, and meets the outage as any order does.
- *   <li>An order that is still held up gets its reason and attempts.
- *   <li>Payment gives up a challenge whose last try fails. If the question gets no turn for that try, intake gives the challenge up.
+ *   <li>An order that is still held up gets its reason and attempts, and {@linkplain SpentBudgets becomes stuck} after the budget.
+ *   <li>Payment gives up a challenge whose last try fails. If an outage leaves the question no turn for that try, intake gives it up.
  * </ul>
- *
- * An order whose note no provider takes does not become stuck, since a restore could then make it pending again. See
- * journal/one-activity.md.
  */
 public final class AwaitedAnswers {
     private static final Timer<Empty> TIMER = new Timer<>(Tables.AWAITED_ANSWERS);
@@ -69,8 +66,14 @@ public final class AwaitedAnswers {
         Waits.changeList(order, changed -> changed.clearAnswerDueMillis().setAskedBoth(notes));
         askTheOther(order, askedOfOne(order.state(), list.getAskedBoth()));
         switch (Activity.of(order.state())) {
-            case AwaitingNote(Step first) ->
-                Unanswered.count(order, order.state().free ? List.of(first) : List.of(first, otherThan(first)));
+            case AwaitingNote(Step first) -> {
+                List<Step> asked = order.state().free ? List.of(first) : List.of(first, otherThan(first));
+                Unanswered.count(order, asked);
+                // A stuck order's challenge must have been voided, which only payment can do.
+                if (Unanswered.hasSpentBudget(order) && !order.state().awaitsShopper()) {
+                    SpentBudgets.look(order, asked);
+                }
+            }
             case AwaitingChallenge(int question) -> {
                 Unanswered.count(order, List.of(Step.PAYMENT));
                 if (Unanswered.hasMissedLastTry(order)) {
@@ -81,12 +84,17 @@ public final class AwaitedAnswers {
         }
     }
 
-    /** Another copy of the cluster may hold the first provider's fence, and get a note of its own there. So this one needs both fences. */
+    /**
+     * Another copy of the cluster may hold the first provider's fence, and get a note of its own there. A plain pass agrees with any such
+     * note, and its order's next call needs that fence. Any other note needs both fences.
+     */
     private static void askTheOther(StoredOrder order, int notes) {
         for (int place = 0; place < order.state().waits.getWaitsCount(); place++) {
             if ((notes >>> place & 1) != 0) {
                 Step gate = order.state().waits.getWaits(place).getTerms().getBefore();
-                Passes.askForNote(order, place, otherThan(WaitLists.firstToNotePass(order.state(), gate)), true);
+                boolean isPlain = gate != Step.DONE
+                        && Amendments.pendingAt(order.state(), place).isEmpty();
+                Passes.askForNote(order, place, otherThan(WaitLists.firstToNotePass(order.state(), gate)), !isPlain);
             }
         }
         if ((notes & RENEWAL_BIT) != 0) {
@@ -107,11 +115,16 @@ public final class AwaitedAnswers {
         boolean begins = heldUp && (list.getAskedMillis() == 0 || !activity.equals(Activity.of(order.before())));
         list.setAskedBoth(list.getAskedBoth() & awaitedNotes(state))
                 .setAskedMillis(begins ? Math.max(1, tx.elapsedMillis()) : heldUp ? list.getAskedMillis() : 0);
+        if (begins || !heldUp) {
+            list.clearSpentBudget();
+        }
 
         long next = 0;
         if (begins || askedOfOne(state, list.getAskedBoth()) != 0) {
             long soon = tx.elapsedMillis() + PATIENCE_MILLIS;
             next = present == 0 ? soon : Math.min(present, soon);
+        } else if (heldUp && !list.getSpentBudget().equals(order.before().waits.getSpentBudget())) {
+            next = tx.elapsedMillis() + (list.getSpentBudget().getFailed() ? 0 : Unanswered.LATE_MILLIS);
         } else if (heldUp) {
             next = present != 0 ? present : Unanswered.nextLookMillis(order);
         }

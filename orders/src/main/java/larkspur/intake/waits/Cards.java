@@ -70,10 +70,17 @@ public final class Cards {
         change(order, card -> card.setUntried(card.getUntried() && !nameOf(card).equals(name)));
     }
 
-    /** A stuck order keeps its card for the replay. A final one keeps only the hashes that it still needs. */
+    /** A request that finds its order stuck is told that the replay will try the card. Its repeats get the same answer, whatever follows. */
+    public static void keepForReplay(StoredOrder order) {
+        if (order.status() == Status.STUCK && order.state().isUndecided()) {
+            tried(order);
+        }
+    }
+
+    /** A final order keeps only the hashes that it still needs. */
     static void follow(StoredOrder order) {
         OrderState state = order.state();
-        if (state.status == Status.STUCK || state.hasBeenAuthorized() || state.status == Status.CONFIRMED) {
+        if (state.hasBeenAuthorized() || state.status == Status.CONFIRMED) {
             tried(order);
         }
         if (state.isFinal()) {

@@ -1,6 +1,9 @@
 package larkspur.intake.waits;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt32Value;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.OrderKeys;
@@ -11,6 +14,8 @@ import larkspur.intake.storefront.OrderSearches;
 import larkspur.intake.v1.ListOpenWaits;
 import larkspur.intake.v1.OpenWaitPage;
 import larkspur.intake.v1.Wait;
+import larkspur.platform.Feature;
+import larkspur.spi.Bytes;
 import larkspur.spi.Transaction;
 
 /** Lists a shard's open waits. Every waiting order has a row in the timer, so the list needs no index of its own, and the soonest due come first. */
@@ -40,7 +45,9 @@ public final class OpenWaits {
         int[] rows = {0};
         int[] orders = {0};
         int[] bytes = {0};
-        Timeouts.TIMER.scan(tx, request.getFrom().substring(Short.BYTES), timeout -> {
+        ByteString from = request.getFrom().substring(Short.BYTES);
+        ByteString first = isWithinAnOrder(from) ? from.substring(0, from.size() - 1) : from;
+        Timeouts.TIMER.scan(tx, first, timeout -> {
             if (++rows[0] > MOST_ROWS
                     || orders[0] == MOST_ORDERS
                     || bytes[0] >= MOST_BASKET_BYTES
@@ -54,24 +61,51 @@ public final class OpenWaits {
                     && order.bucket() >= firstBucket
                     && tx.range().contains(order.bucket())) {
                 orders[0]++;
-                StoredOrder.find(tx, order).ifPresent(found -> {
+                StoredOrder found = StoredOrder.find(tx, order).orElse(null);
+                if (found != null) {
                     bytes[0] += found.basket().size();
-                    add(found, request.getName(), page);
-                });
+                    boolean begun =
+                            first.size() < from.size() && timeout.place().equals(first);
+                    OptionalInt rest =
+                            add(found, begun ? Byte.toUnsignedInt(from.byteAt(first.size())) : 0, request, page);
+                    if (rest.isPresent()) {
+                        page.setNext(OrderKeys.startOf(firstBucket)
+                                .concat(timeout.place())
+                                .concat(Bytes.ofByte(rest.getAsInt())));
+                        return false;
+                    }
+                }
             }
             return true;
         });
         return page.build();
     }
 
-    private static void add(StoredOrder order, String name, OpenWaitPage.Builder page) {
-        openIn(order.state())
-                .filter(wait -> name.isEmpty() || wait.getTerms().getName().equals(name))
-                .forEach(wait -> page.addWaitsBuilder()
-                        .setOrder(order.ref().key())
-                        .setWait(wait)
-                        .setTotal(order.state().total)
-                        .setCurrency(order.currency()));
+    private static boolean isWithinAnOrder(ByteString place) {
+        return place.size() > Long.BYTES && OrderRef.isKey(place.substring(Long.BYTES, place.size() - 1));
+    }
+
+    /** Adds the order's open waits from the given one on. Returns the place of the first for which the page has no room. */
+    private static OptionalInt add(StoredOrder order, int from, ListOpenWaits request, OpenWaitPage.Builder page) {
+        List<Wait> waits = WaitLists.shown(order.state().waits);
+        for (int place = from; place < waits.size(); place++) {
+            Wait wait = waits.get(place);
+            if (wait.getState() != Wait.State.OPEN
+                    || !(request.getName().isEmpty()
+                            || wait.getTerms().getName().equals(request.getName()))) {
+                continue;
+            }
+            if (page.getWaitsCount() >= request.getLimit()
+                    && Feature.PAGES_WITHIN_ORDERS.isOnAt(order.tx().clusterVersion())) {
+                return OptionalInt.of(place);
+            }
+            page.addWaitsBuilder()
+                    .setOrder(order.ref().key())
+                    .setWait(wait)
+                    .setTotal(order.state().total)
+                    .setCurrency(order.currency());
+        }
+        return OptionalInt.empty();
     }
 
     private static Stream<Wait> openIn(OrderState order) {

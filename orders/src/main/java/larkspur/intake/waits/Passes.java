@@ -1,12 +1,14 @@
 package larkspur.intake.waits;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.Decision;
 import larkspur.events.Gates;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Step;
+import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.changes.Notes;
 import larkspur.intake.changes.Wishes;
 import larkspur.intake.keys.KeyedTry;
@@ -16,6 +18,7 @@ import larkspur.intake.orders.ErasedParts;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.Refusals;
 import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Tally;
 import larkspur.intake.orders.WaitLists;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Pass;
@@ -27,10 +30,28 @@ import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
 import larkspur.intake.waits.AmendingPass.Match;
+import larkspur.platform.Feature;
+import larkspur.spi.Transaction;
 
 /** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
 public final class Passes {
+    /** So close to its timeout a pass is taken whatever the backlog, since the timeout could cancel its order. */
+    private static final Duration LAST_CALL = Duration.ofMinutes(10);
+
     private Passes() {}
+
+    /** Whether the pass must be asked again, since its order would return to a backlog that is full. */
+    public static boolean lacksRoom(Transaction tx, PassWait request, Backlogs backlogs) {
+        return backlogs.isFull(tx)
+                && Feature.PASSES_NEED_ROOM.isOnAt(tx.clusterVersion())
+                && StoredOrder.find(tx, request.getOrder())
+                        .filter(order -> order.state().tally() == Tally.WAITING)
+                        .flatMap(order ->
+                                named(request.getName(), order.state().waits.getWaitsList()))
+                        .filter(wait -> wait.getState() == Wait.State.OPEN
+                                && wait.getDueMillis() - tx.elapsedMillis() > LAST_CALL.toMillis())
+                        .isPresent();
+    }
 
     public static Reply.Builder answer(StoredOrder order, KeyedTry attempt) {
         Request whole = attempt.request();

@@ -124,6 +124,7 @@ public final class RecoveredWaits {
                 && recovered.isHeldBack()
                 && recovered.gate() == stored.gate()
                 && (ledger.holdsMade() == 0 || !ledger.isHoldReleased())
+                && !ledger.hasNote(Decision.STUCK)
                 && !ledger.hasNoteFrom(Decision.RENEWAL, stored.replays.count());
     }
 

@@ -25,7 +25,11 @@ import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
 import larkspur.spi.Transactions;
 
-/** What time does to a waiting order: its waits time out, and its hold is renewed before it expires. An order has one row in the timer. */
+/**
+ * What time does to a waiting order: its waits time out, and its hold is renewed before it expires. The list of open waits is read from the
+ * timer, so an order's row there never moves toward the list's start, where a page could miss it. What comes due sooner gets a second row,
+ * which is not listed.
+ */
 public final class Timeouts {
     /** Each row has the {@linkplain OpenWaits#namesIn names} of its order's open waits. */
     static final Timer<UInt32Value> TIMER = new Timer<>(Tables.WAIT_TIMEOUTS);
@@ -35,10 +39,7 @@ public final class Timeouts {
     /** A provider whose holds last only seconds must not have the card authorized all the time. */
     private static final long LEAST_MILLIS_TO_A_RENEWAL = 60_000;
 
-    /**
-     * The list of open waits is read from the timer. So an order whose next moment depends on an answer keeps a row for this long at a time.
-     * The next question or renewal comes no sooner, so the row moves only toward the list's end, and no page misses it.
-     */
+    /** An order whose next moment depends on an answer keeps a row for this long at a time, so that it stays listed. */
     private static final long LISTED_FOR_MILLIS = 30_000;
 
     private static final long PAUSE_FOR_A_RECOVERY_MILLIS = 1000;
@@ -162,13 +163,26 @@ public final class Timeouts {
             next = next == 0 ? listed : Math.min(next, listed);
         }
         ByteString key = order.subject().key();
+        long early = names.getValue() != 0 && next < present ? next : 0;
+        next = early != 0 ? present : next;
+        // A leader of release 0.6.0 may have put the first row in the second one's place.
+        if (list.getEarlyTimerMillis() != 0 && list.getEarlyTimerMillis() != present) {
+            TIMER.cancel(order.tx(), list.getEarlyTimerMillis(), key);
+        }
+        if (early != 0) {
+            TIMER.set(order.tx(), early, key, UInt32Value.getDefaultInstance());
+        }
         if (next != present && present != 0) {
             TIMER.cancel(order.tx(), present, key);
         }
         if (next != 0 && (next != present || !names.equals(OpenWaits.namesIn(order.before())))) {
             TIMER.set(order.tx(), next, key, names);
         }
-        list.setRenewalDueMillis(renewal).setTimerMillis(next);
+        list.setRenewalDueMillis(renewal).setTimerMillis(next).setEarlyTimerMillis(early);
+    }
+
+    static boolean hasTimedOut(Wait wait) {
+        return wait.getEnd().getBy().equals(BY_TIMEOUT.getBy());
     }
 
     private static boolean isRunning(Wait wait) {

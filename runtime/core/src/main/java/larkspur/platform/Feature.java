@@ -64,6 +64,12 @@ public enum Feature {
     VERSION_MARKS(7),
     /** Either provider may take the note that ends a wait, and an order that such a note or a challenge holds up counts its attempts. */
     AWAITED_ANSWERS(7),
+    /** A page of the list of waits may end within an order. An earlier release would skip the rest of that order's waits. */
+    PAGES_WITHIN_ORDERS(7),
+    /** A shard without room marks the holds that have expired. An earlier release would show those orders' lower versions. */
+    LAPSED_HOLDS(7),
+    /** A pass may be put off while the backlog is full. An earlier release would not know that refusal. */
+    PASSES_NEED_ROOM(7),
     /** A shard lists the orders that are pending after a wait by their age. An earlier release would leave their rows behind. */
     RESUMED_AGES(7),
     /** An outage that is heard of late counts only for the orders that were there. An earlier release would show the others higher versions. */

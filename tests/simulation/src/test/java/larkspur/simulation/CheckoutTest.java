@@ -11,12 +11,10 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payments that need their shoppers. */
 class CheckoutTest {
@@ -323,12 +321,13 @@ class CheckoutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A stuck order's card counts as tried", withExceptions = KnownFailure.class)
     void aCardThatWasNeverSentIsRefusedOnceItsStuckOrderIsCancelled() {
         String problem = Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
             SeenOrder order = checkOut(shop, "tok_decline", 3);
             shop.fail("refuse authorize");
             shop.askOnce(givingCard(order, "a", "tok_new"));
+            shop.idle(1);
+            assertThat(shop.read(order).getStatus()).isEqualTo("pending");
             shop.idle(15);
             assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
             shop.intervene("cancel", order);
@@ -338,7 +337,25 @@ class CheckoutTest {
             return shop.decide(givingCard(order, "a", "tok_new")).getProblem();
         });
 
-        KnownFailure.of(() -> assertThat(problem).isEqualTo("no_card_needed"));
+        assertThat(problem).isEqualTo("no_card_needed");
+    }
+
+    @Test
+    void aCardThatWasAcceptedForAReplayStaysAcceptedOnceItsOrderIsCancelled() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 3);
+            shop.fail("refuse authorize");
+            assertThat(shop.decide(givingCard(order, "a", "tok_new"))
+                            .getOrders(0)
+                            .getStatus())
+                    .isEqualTo("stuck");
+            shop.intervene("cancel", order);
+            shop.heal();
+            shop.awaitRest();
+
+            assertThat(shop.decide(givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+        });
     }
 
     @Test

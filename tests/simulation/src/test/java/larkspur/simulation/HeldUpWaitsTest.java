@@ -11,12 +11,16 @@ import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
+import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,7 +102,7 @@ class HeldUpWaitsTest {
     @ParameterizedTest
     @ValueSource(strings = {"pass", "cancel"})
     void anOrderWhoseNoteNoProviderTakesSaysWhyAndStaysListed(String then) {
-        run(shop -> {
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
             SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), then);
             shop.takeDown(PAYMENT, WAREHOUSE);
             shop.idle(5);
@@ -108,23 +112,73 @@ class HeldUpWaitsTest {
                 shop.idle(25);
                 assertThat(listed(shop, "gate")).containsExactly(order.getId());
             }
-            assertThat(shop.read(order).getAttempt()).isBetween(4, 5);
+            assertThat(shop.read(order).getAttempt()).isBetween(6, 9);
             shop.heal();
             shop.idle(70);
             assertThat(shop.read(order).getStatus()).isEqualTo(then.equals("pass") ? "confirmed" : "cancelled");
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"payment, pass", "stock, cancel", "confirm, pass"})
+    void anOrderWhoseNoteNoProviderTakesIsStuckAfterItsBudget(String before, String then) {
+        run(shop -> {
+            SeenOrder order = place(shop, before, Duration.ofSeconds(3), then);
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(BUDGET_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("pending");
+            shop.idle(6);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
+                    .containsExactly("stuck", "uncharged");
+
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo(then.equals("pass") ? "stuck" : "cancelled");
+            if (then.equals("pass")) {
+                CheckoutTest.requireThatAReplayPays(shop, order);
+            }
+        });
+    }
+
+    /** No provider hears of the timeout or the renewal, so only the copy's timer tells the recovery. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 3600})
+    void suchAnOrderStaysStuckThroughARestoreThatLeavesOtherWaitsAlone(int timeoutSeconds) {
+        run(shop -> {
+            SeenOrder other = place(shop, "stock", Duration.ofHours(1), "cancel");
+            shop.world.providers.put(
+                    PAYMENT, "settings", "{'hold_lifetime_s':" + (timeoutSeconds == 60 ? 0 : 66) + "}");
+            SeenOrder order = place(shop, "stock", Duration.ofSeconds(timeoutSeconds), "pass");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(60 + 2 * BUDGET_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            assertThat(shop.read(other).getStatus()).isEqualTo("pending");
+            shop.intervene("cancel", order);
+            shop.intervene("cancel", other);
+        });
+    }
+
     @Test
     @ExpectedToFail(value = "A restore could make it pending again", withExceptions = KnownFailure.class)
-    void anOrderWhoseNoteNoProviderTakesIsStuckAfterItsBudget() {
+    void anOrderWhosePassReachesNoProviderIsStuckAfterItsBudget() {
         String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
-            SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), "pass");
+            SeenOrder order = place(shop, "payment", LONG, "cancel");
             shop.takeDown(PAYMENT, WAREHOUSE);
+            assertThat(shop.askOnce(Clients.passing(order, "gate")).getHttpStatus())
+                    .isEqualTo(503);
             shop.idle(3 * BUDGET_SECONDS);
             String shown = shop.read(order).getStatus();
             shop.heal();
             shop.idle(70);
+            shop.intervene("replay", order);
             return shown;
         });
 
@@ -132,25 +186,142 @@ class HeldUpWaitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The other provider's note needs both fences", withExceptions = KnownFailure.class)
     void anOrderThatTimesOutAfterAColdStartInAnOutageIsStuckAfterItsBudget() {
-        String status = Shop.outcome(PLAN, Plant.NONE, shop -> {
+        run(shop -> {
             shop.place(1);
             shop.idle(2);
             shop.cutPowerInAnOutageOf(PAYMENT);
             SeenOrder order = place(shop, "payment", Duration.ofSeconds(3), "pass");
             shop.idle(3 * BUDGET_SECONDS);
-            String shown = shop.read(order).getStatus();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, WaitsTest::state)
+                    .containsExactly("stuck", "passed");
             shop.heal();
             shop.idle(70);
-            return shown;
+            CheckoutTest.requireThatAReplayPays(shop, order);
         });
+    }
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
+    @ParameterizedTest
+    @CsvSource({"payment, PAYMENT", "stock, WAREHOUSE", "shipping, WAREHOUSE"})
+    void afterAColdStartInAnOutageTheOtherProviderNotesAPass(String before, Provider down) {
+        run(shop -> {
+            SeenOrder order = place(shop, before, LONG, "cancel");
+            shop.cutPowerInAnOutageOf(down);
+
+            assertThat(shop.askOnce(Clients.passing(order, "gate")).getHttpStatus())
+                    .isEqualTo(202);
+
+            shop.heal();
+        });
+    }
+
+    /** This pass would confirm its order, so its note needs both fences. */
+    @ParameterizedTest
+    @CsvSource({"PAYMENT, payment_unavailable", "WAREHOUSE, warehouse_unavailable"})
+    void aLastPassAfterAColdStartInAnOutageIsStuckAndStaysSoThroughARestore(Provider down, String reason) {
+        run(shop -> {
+            SeenOrder order = place(shop, "confirm", LONG, "cancel");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.cutPowerInAnOutageOf(down);
+            assertThat(shop.askOnce(Clients.passing(order, "gate")).getHttpStatus())
+                    .isEqualTo(503);
+            shop.idle(BUDGET_SECONDS + 3);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason)
+                    .containsExactly("stuck", reason);
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            WaitsTest.pass(shop, order);
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
     }
 
     @Test
-    @ExpectedToFail(value = "A replay moves the wait's place in the list", withExceptions = KnownFailure.class)
+    void timedOutOrdersGoOnIfTheProvidersReturnLateInTheBudget() {
+        Shop.run(Shop.small(Duration.ofSeconds(50), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            List<SeenOrder> orders = Stream.generate(() -> place(shop, "payment", Duration.ofSeconds(6), "pass"))
+                    .limit(4)
+                    .toList();
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(48);
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(orders.stream().map(shop::read))
+                    .extracting(SeenOrder::getCharge)
+                    .containsOnly("charged");
+        });
+    }
+
+    /** A bad order keeps payment telling of failing calls, while the question hangs at a provider that serves the rest. */
+    @Test
+    void aPassedChallengeIsNotGivenUpWhilePaymentIsUp() {
+        Shop.run(Shop.small(Duration.ofSeconds(BUDGET_SECONDS), Duration.ofSeconds(100), 3), Plant.NONE, shop -> {
+            SeenOrder bad = place(shop, "stock", LONG, "cancel");
+            SeenOrder order = checkOut(shop, "tok_challenge_pass", 1);
+            shop.fail("refuse void");
+            shop.intervene("cancel", bad);
+            shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'resume':{'p50':85000,'p99':85000}}}");
+            shop.decide(waking(order));
+
+            shop.idle(100);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aPassAddsNoOrderToAFullBacklogUnlessItsTimeIsNearlyUp() {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""), 1, 10, Duration.ofMinutes(10), Duration.ofSeconds(1), SimulatedCluster.SMALL, 20);
+        Shop.run(plan, Plant.NONE, shop -> {
+            SeenOrder patient = place(shop, "payment", LONG, "cancel");
+            SeenOrder urgent = place(shop, "payment", Duration.ofMinutes(5), "cancel");
+            shop.takeDown(PAYMENT);
+            shop.place(10);
+
+            assertThat(shop.askOnce(Clients.passing(patient, "gate")).getProblem())
+                    .isEqualTo("unavailable");
+            assertThat(shop.backlog("moving")).isEqualTo(10);
+            assertThat(shop.askOnce(Clients.passing(urgent, "gate")).getHttpStatus())
+                    .isEqualTo(202);
+
+            shop.heal();
+            shop.idle(10);
+            assertThat(WaitsTest.pass(shop, patient).getHttpStatus()).isEqualTo(202);
+        });
+    }
+
+    @Test
+    void aPageOfWaitsKeepsToItsLimit() {
+        run(shop -> {
+            Exchange.Builder placing = WaitsTest.waiting(shop, "customer-1", "payment", LONG, "cancel");
+            Contents.Builder contents = placing.getPlaceBuilder().getContentsBuilder();
+            for (String name : List.of("second", "third")) {
+                contents.addWaits(contents.getWaits(0).toBuilder().setName(name));
+            }
+            SeenOrder order = shop.ask(placing).getOrders(0);
+
+            List<List<String>> pages = new ArrayList<>();
+            String cursor = "";
+            do {
+                JsonNode page = shop.get("/v1/waits?limit=2" + (cursor.isEmpty() ? "" : "&cursor=" + cursor));
+                pages.add(page.required("waits").findValuesAsString("name"));
+                cursor = page.path("next_cursor").asString("");
+            } while (!cursor.isEmpty());
+
+            assertThat(pages).containsExactly(List.of("gate", "second"), List.of("third"));
+            shop.intervene("cancel", order);
+        });
+    }
+
+    @Test
     void noPageMissesAWaitWhoseOrderIsReplayedMeanwhile() {
         boolean found = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':70}");
@@ -173,11 +344,10 @@ class HeldUpWaitsTest {
             return (first.toString() + rest).contains(order.getId());
         });
 
-        KnownFailure.of(() -> assertThat(found).isTrue());
+        assertThat(found).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "A question moves the wait's place in the list", withExceptions = KnownFailure.class)
     void noPageMissesAChallengeThatIsAskedAboutMeanwhile() {
         boolean found = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'resume':{'p50':900,'p99':900}}}");
@@ -195,7 +365,7 @@ class HeldUpWaitsTest {
             return (first.toString() + rest).contains(order.getId());
         });
 
-        KnownFailure.of(() -> assertThat(found).isTrue());
+        assertThat(found).isTrue();
     }
 
     @Test

@@ -1,13 +1,12 @@
 package larkspur.verify.checks;
 
-import static java.util.function.Predicate.not;
 import static larkspur.verify.checks.Promise.P34;
 
 import java.util.List;
 import java.util.Optional;
 import larkspur.load.v1.AskedCheckout;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
-import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
@@ -104,26 +103,35 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                 .map(seen -> Words.of(seen) + ", although its shopper had time left after " + Words.of(last));
     }
 
-    /** A card gets 202 once its authorization has an outcome, or once the order has been stuck with it. */
+    /** A card gets 202 once its authorization has an outcome, or with a stuck order. A repeat gets the first answer. */
     private Optional<String> forgottenCard() {
         return order.changes().stream()
-                .filter(change -> change.getRead().hasCard()
-                        && change.getOrdersList().stream().anyMatch(not(this::mayHaveBeenStuck)))
+                .filter(change -> change.getRead().hasCard() && change.getOrdersCount() > 0)
                 .filter(change -> authorizations().stream()
                         .noneMatch(call -> call.getPaymentToken()
                                 .equals(change.getRead().getCard().getPaymentToken())))
+                .filter(change -> order.changes().stream()
+                        .filter(first -> first.getRead()
+                                        .getCard()
+                                        .equals(change.getRead().getCard())
+                                && !terms.before(change.getAnsweredMicros(), first.getSentMicros()))
+                        .noneMatch(this::mayHaveFoundItStuck))
                 .findFirst()
                 .map(change -> Words.of(change) + " gave a card that was accepted and never tried");
     }
 
-    /** A repeat gets the first answer, also once the stuck order has ended. */
-    private boolean mayHaveBeenStuck(SeenOrder answer) {
-        if (answer.getStatus().equals("stuck") || answer.getStatus().equals("replaying")) {
-            return true;
+    /** Its answer says so, or may have been lost at a time after which the order was never seen pending. */
+    private boolean mayHaveFoundItStuck(Exchange request) {
+        if (request.getOrdersCount() > 0) {
+            return request.getOrders(0).getStatus().equals("stuck");
         }
-        return (answer.getStatus().equals("cancelled") || answer.getStatus().equals("rejected"))
+        boolean mayBeLost = request.getHttpStatus() == 0
+                || (request.getHttpStatus() == 503
+                        && !terms.faults().wereNodesWell(request.getSentMicros(), request.getAnsweredMicros()));
+        return mayBeLost
                 && order.states().stream()
-                        .anyMatch(state -> !state.first().isFinal()
-                                && !state.order().getReason().isEmpty());
+                        .map(State::last)
+                        .noneMatch(seen ->
+                                seen.is("pending") && terms.before(request.getAnsweredMicros(), seen.sentMicros()));
     }
 }
