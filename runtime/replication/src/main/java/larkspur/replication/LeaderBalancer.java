@@ -3,7 +3,6 @@ package larkspur.replication;
 import static larkspur.replication.NodeLoads.AT_EASE;
 import static larkspur.replication.NodeLoads.GRAVE_MILLIS;
 import static larkspur.replication.NodeLoads.losesMoreCpu;
-import static larkspur.replication.NodeLoads.priceAt;
 import static larkspur.replication.NodeLoads.workOf;
 
 import java.time.Duration;
@@ -94,7 +93,7 @@ final class LeaderBalancer {
             giveNothingFor(ROUND);
         } else if (peers.stream().noneMatch(node -> asHeir(node).isPresent())) {
             giveNothingFor(DOUBT);
-        } else if ((loop.nanoTime() - mayGiveAt >= followersLagNanos() && !maySoonPass()) || loads.isRemote()) {
+        } else if ((loop.nanoTime() - mayGiveAt >= followersLagNanos() && !maySoonPass(peers)) || loads.isRemote()) {
             giveAway(replicas);
         }
     }
@@ -111,7 +110,7 @@ final class LeaderBalancer {
         LoadReport own = loads.own();
         LoadReport leaders = loads.of(leader.node()).orElse(own);
         // A group that makes most of its leader's work has shown there what it costs, and would bring that load along.
-        boolean dominates = 2 * replica.work().perSecond() > workOf(leaders) && !losesMoreCpu(leaders, own);
+        boolean dominates = 3 * replica.work().perSecond() > 2 * workOf(leaders) && !losesMoreCpu(leaders, own);
         double busyAfter =
                 own.getBusyShare() + (dominates ? NodeLoads.costAt(leaders, replica) : loads.costOf(replica, leaders));
         LeaderCounts counts = LeaderCounts.of(replicas);
@@ -159,7 +158,7 @@ final class LeaderBalancer {
             chosen.replica().giveWayTo(chosen.heir());
             // The heir of a hot group may need this node for its lighter ones.
             if (!chosen.partsHotGroups()) {
-                rest.begin(Double.POSITIVE_INFINITY);
+                rest.begin(loads.own().getRefusing() ? workOf(loads.own()) : Double.POSITIVE_INFINITY);
             }
             LOG.info(
                     "Handing {} to node {}, since this node's loop has for seconds been {}% busy, and that one's {}%",
@@ -194,14 +193,22 @@ final class LeaderBalancer {
                 && own.getBusyShare() < peer.getBusyShare() + CLEARLY_BUSIER;
     }
 
-    /** Whether a slight lack of CPU is only a few seconds old, or a queue may be what the last hand-over has left. */
-    private boolean maySoonPass() {
+    /** Whether a lack of CPU is only a few seconds old, or a queue may be what the last hand-over has left. */
+    private boolean maySoonPass(Set<Integer> peers) {
         if (loads.isMostlyQueueing() && loop.nanoTime() - invitedAt < SETTLING.toNanos()) {
             return true;
         }
-        return loads.isOnlyShortOfCpu()
+        return (loads.isOnlyShortOfCpu() || mayBeABurst(peers))
                 && (loads.own().getBestMillis() <= NodeLoads.SLOW_MILLIS
                         || loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos());
+    }
+
+    /** Whether this node has a queue, though it is not much slower at its work than its peers. An heir would soon have one too. */
+    private boolean mayBeABurst(Set<Integer> peers) {
+        return loads.isMostlyQueueing()
+                && peers.stream()
+                        .flatMap(node -> loads.of(node).stream())
+                        .noneMatch(peer -> !mayBeLoad(peer) || NodeLoads.isFarDearer(loads.own(), peer));
     }
 
     /** A follower may be one sync behind its leader in finding that their disks are equally slow. */
@@ -302,7 +309,7 @@ final class LeaderBalancer {
     private boolean isTheTrouble(Replica replica, long usualLastingBytes, LoadReport peer) {
         long work = replica.work().perSecond();
         // A peer's low price says nothing of more work than it has done.
-        boolean hotNow = work > workOf(peer) / (priceAt(loads.own()) < 2 * priceAt(peer) ? 2 : 1);
+        boolean hotNow = work > workOf(peer) / (NodeLoads.isFarDearer(loads.own(), peer) ? 1 : 2);
         boolean hotOfLate =
                 replica.rate().lastingBytesPerSecond() > HOT * usualLastingBytes && peer.getBusyShare() > AT_EASE / 3;
         return hotNow || hotOfLate || replica.hasInheritedWithin(PROBATION);

@@ -50,7 +50,9 @@ record LoadEvener(int self, NodeLoads loads) {
                         && countLedBy(node, hot, replicas) == 0
                         && loads.usualBusyShareOf(node) <= busy - LEAST_GAIN;
                 double peak = Math.max(heirs, busy - cost);
-                boolean evens = heirs <= Math.min(MOST_BUSY_HEIR, busy - LEAST_GAIN)
+                boolean evens = (heirs <= Math.min(MOST_BUSY_HEIR, busy - LEAST_GAIN)
+                                || (!hot.test(replica)
+                                        && servesMoreThere(peer, counts.ledBy(node), counts.ledBy(self))))
                         && cost > 0
                         && !peer.getResting()
                         && leadsItsOwn(node, counts)
@@ -62,6 +64,17 @@ record LoadEvener(int self, NodeLoads loads) {
         }
         return moves.stream()
                 .min(Comparator.comparing((Move move) -> !move.partsHotGroups).thenComparingDouble(Move::peak));
+    }
+
+    /**
+     * Whether this node turns requests away that a faster peer would serve, however busy that is. A peer that refuses none may be busy with
+     * a backlog, which gives way. Groups are counted, since those of a node that sheds look light.
+     */
+    private boolean servesMoreThere(LoadReport peer, long ledByPeer, long ledHere) {
+        long ledThere = Math.max(ledByPeer, peer.getGroupsCount());
+        return loads.own().getRefusing()
+                && (double) (ledThere + 1) * NodeLoads.priceAt(peer)
+                        < (1 - LEAST_GAIN) * (double) ledHere * NodeLoads.priceAt(loads.own());
     }
 
     /** Whether this node would lead two hot groups if it took that one. */

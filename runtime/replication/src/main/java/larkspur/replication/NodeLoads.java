@@ -213,6 +213,11 @@ final class NodeLoads {
         return node.getBusyShare() / Math.max(1.0, workOf(node));
     }
 
+    /** Whether the same work takes the node twice as long. A busy node's price rises by less than that when it gets a queue. */
+    static boolean isFarDearer(LoadReport node, LoadReport peer) {
+        return priceAt(node) >= 2 * priceAt(peer);
+    }
+
     /** In the measure of {@link GroupWork}. */
     static double workOf(LoadReport node) {
         return node.getWork() + node.getServing();

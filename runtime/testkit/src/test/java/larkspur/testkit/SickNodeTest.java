@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.platform.Network;
+import larkspur.platform.ShardMap;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
@@ -54,6 +55,8 @@ class SickNodeTest {
     private boolean stolen;
     private final int[] mostLed = new int[3];
     private boolean stolenInSlices;
+    private int weightOfGroupsOffNodeZero = 1;
+    private boolean nodeZeroRefuses;
     private int terms;
     private long slowestNanos;
 
@@ -335,6 +338,47 @@ class SickNodeTest {
     }
 
     @Test
+    void threeSecondsOfALongQueueMoveNothingFromANodeThatIsNoSlowerThanItsPeers() {
+        costOfNodeOnesWrites = WRITE_COST.multipliedBy(11).dividedBy(10);
+        costOfOtherWrites = costOfNodeOnesWrites;
+        run(10);
+        for (int queue = 0; queue < 36; queue++) {
+            cluster.process(0).loop().schedule(Duration.ofMillis(220L * queue), () -> stealSlices(0, 45));
+        }
+        run(3);
+        assertThat(terms).isZero();
+
+        run(5);
+        assertThat(led().getFirst()).isLessThan(4);
+    }
+
+    @Test
+    void aSlowNodeThatRefusesGivesAGroupToAFastPeerThatABacklogKeepsBusy() {
+        weightOfGroupsOffNodeZero = 2;
+        costOfNodeOnesWrites = WRITE_COST.multipliedBy(9).dividedBy(10);
+        costOfOtherWrites = costOfNodeOnesWrites;
+        cluster.process(0).setSaturated(true);
+        run(10);
+        assertThat(terms).isZero();
+
+        nodeZeroRefuses = true;
+        run(3);
+        assertThat(led().getFirst()).isEqualTo(3);
+    }
+
+    @Test
+    void aNodeDoesNotCutItsRestShortToReturnToWhatHasOverloadedIt() {
+        set(Sickness.QUARTER_OF_A_CORE, true);
+        run(9);
+        assertThat(led()).containsExactly(0, 6, 6);
+        cluster.process(1).setSaturated(true);
+
+        run(5);
+
+        assertThat(led().getFirst()).isZero();
+    }
+
+    @Test
     void aStallMovesNothing() {
         cluster.process(0).spend(Duration.ofMillis(500));
         run(10);
@@ -465,9 +509,15 @@ class SickNodeTest {
             if (deposed) {
                 return;
             }
-            int weight = group == 0 ? weightOfGroupZero : group == 3 ? weightOfGroupThree : 1;
+            int weight = group == 0
+                    ? weightOfGroupZero
+                    : group == 3 ? weightOfGroupThree : group % 3 == 0 ? 1 : weightOfGroupsOffNodeZero;
             Duration cost = process.node() == 1 ? costOfNodeOnesWrites : costOfOtherWrites;
             process.spend(cost.multipliedBy(weight).multipliedBy(slowness[process.node()]));
+            if (nodeZeroRefuses && process.node() == 0) {
+                store.requestCounts().add(ShardMap.unsplit(1).rangeOf(0), 0);
+                store.requestCounts().addRefused();
+            }
             store.put(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[200 * weight]));
             store.whenCommitted(
                     () -> slowestNanos = Math.max(slowestNanos, process.loop().nanoTime() - dueNanos));
