@@ -1147,3 +1147,7 @@ A model tester who wrote none of these changes read them, and tightened those th
 | `Topic` | Accepted, with a caveat | A decline after a hold needs that hold in the ledger, and a release without any hold now fails. An order that was only challenged may have a release or not, where it used to need one |
 | `answers.py` | Accepted, and tightened | `address_not_kept` was excused by any earlier restore. That restore must now follow an amendment of the same order |
 | `NO_START_GATE` | Accepted, and tightened | The control lacked one of the three other planted faults, the missing hold. It has all three now, so the gate alone makes the difference on the seed that catches it |
+
+### A search that never ended
+
+`ErasureIT` reads up to 200 MB of logs, and begins again if a file has gone meanwhile. On crowded cores it timed out: its last search had lost a file to a purge, and its message was from an earlier one. It now opens all files before it reads any. Its limit and its texts are the same, and a file that is deleted during the search is now read too. Nobody else has read this change.

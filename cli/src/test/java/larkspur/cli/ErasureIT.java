@@ -14,7 +14,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import larkspur.archive.Archive;
 import larkspur.archive.ObjectStore;
@@ -168,15 +170,28 @@ class ErasureIT {
         return Files.createLink(dir.resolve("free-blocks.zst"), dir.resolve(file));
     }
 
-    /** The providers keep their own records, so only the nodes' folders and output and the archive count. */
+    /**
+     * The providers keep their own records, so only the nodes' folders and output and the archive count. All files are opened before any is read,
+     * since on a busy machine the reading would never end before the next purge had deleted one.
+     */
     private List<String> filesWith(List<String> texts) throws IOException {
         List<String> found = new ArrayList<>();
+        Map<String, InputStream> files = new LinkedHashMap<>();
         try (Stream<Path> paths = Files.walk(dir)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 String name = dir.relativize(file).toString();
-                if (name.matches("archive/.*|.*node-\\d.*") && texts.stream().anyMatch(textOf(file)::contains)) {
-                    found.add(name);
+                if (name.matches("archive/.*|.*node-\\d.*")) {
+                    files.put(name, Files.newInputStream(file));
                 }
+            }
+            for (var file : files.entrySet()) {
+                if (texts.stream().anyMatch(textOf(file.getKey(), file.getValue())::contains)) {
+                    found.add(file.getKey());
+                }
+            }
+        } finally {
+            for (InputStream file : files.values()) {
+                file.close();
             }
         }
         return found;
