@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
 import org.junit.jupiter.api.Test;
@@ -72,15 +73,28 @@ class StartingIT {
             assertThat(nodes.get(2).waitFor(Run.PATIENCE)).isTrue();
             assertThat(nodes.get(2).exitValue()).isEqualTo(70);
 
-            Run foreign = Run.of(
-                    cluster.editedCommand(
-                            2,
-                            option -> option.replace(
-                                    cluster.dataDir(2).toString(),
-                                    old.resolve("node-2").toString())),
-                    "");
+            UnaryOperator<String> onOldFolder = option -> option.replace(
+                    cluster.dataDir(2).toString(), old.resolve("node-2").toString());
+            Run foreign = Run.of(cluster.editedCommand(2, onOldFolder), "");
             foreign.failedWith("belongs to the cluster");
             assertThat(foreign.exitCode()).isEqualTo(78);
+
+            // Nobody can tell it so as it starts.
+            signal("-STOP", nodes.subList(0, 2));
+            Process unheard = cluster.startEdited(2, onOldFolder);
+            Path log = Path.of(cluster.node(2).path("log").asString());
+            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started node 2"));
+            signal("-CONT", nodes.subList(0, 2));
+            assertThat(unheard.waitFor(Run.PATIENCE)).isTrue();
+            assertThat(unheard.exitValue()).isEqualTo(78);
+            assertThat(log).content().contains("belongs to the cluster");
+        }
+    }
+
+    private static void signal(String signal, List<Process> nodes) throws IOException, InterruptedException {
+        for (Process node : nodes) {
+            Run.of(new ProcessBuilder("sh", "-c", "kill " + signal + " " + node.pid()), "")
+                    .succeeded();
         }
     }
 

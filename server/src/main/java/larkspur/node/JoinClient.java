@@ -24,6 +24,9 @@ import larkspur.transport.Urls;
 /** Calls the {@link JoinEndpoint} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */
 public final class JoinClient {
     private static final Duration CONNECTING = Duration.ofSeconds(2);
+    /** An enquiry is often the first request of a cold JVM, and its caller takes silence for a node that is down. */
+    private static final Duration ENQUIRING = Duration.ofSeconds(10);
+
     private static final Duration DECIDING = Duration.ofSeconds(15);
     /** Enough to find a running member at once, and few enough that a thousand founders can start together. */
     private static final int MOST_ASKED_AT_ONCE = 8;
@@ -70,11 +73,18 @@ public final class JoinClient {
         return trust.blockingClient()
                 .send(
                         HttpRequest.newBuilder(Urls.forJdk(member.resolve(JoinEndpoint.PATH)))
-                                .timeout(application.hasNode() ? CONNECTING : DECIDING)
+                                .timeout(patienceFor(application))
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(
                                         Seal.ofApplications(secret).close(application.toByteArray())))
                                 .build(),
                         HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private static Duration patienceFor(Application application) {
+        if (!application.hasNode()) {
+            return DECIDING;
+        }
+        return application.getNode() < 0 ? ENQUIRING : CONNECTING;
     }
 
     /** Empty if it is damaged or of another secret. */
