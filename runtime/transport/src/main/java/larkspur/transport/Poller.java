@@ -37,7 +37,7 @@ final class Poller {
         /** Read at the start of each tick. If that takes long, also halfway to the next. */
         REQUESTS,
 
-        /** No shopper waits for a provider's answer. These are read halfway through every second period, or every long one, when its commit is over. */
+        /** No shopper waits for a provider's answer. These are read halfway through every second period, or every long or full one, when its commit is over. */
         ANSWERS
     }
 
@@ -102,7 +102,7 @@ final class Poller {
         long budgetNanos = (long) (MOST_OF_A_PERIOD * ticker.periodNanos());
         boolean requestsAreMany = requestNanos > WORTH_SPLITTING * ticker.periodNanos();
         requestNanos = 0;
-        answersAreDue = !answersAreDue || ticker.periodNanos() > LONG_PERIOD.toNanos();
+        answersAreDue = !answersAreDue || requestsAreMany || ticker.periodNanos() > LONG_PERIOD.toNanos();
         if (answersAreDue || requestsAreMany) {
             boolean answers = answersAreDue;
             loop.schedule(Duration.ofNanos(ticker.periodNanos() / 2), () -> readHalfway(answers, requestsAreMany));

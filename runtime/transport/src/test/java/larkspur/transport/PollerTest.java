@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
@@ -42,6 +43,19 @@ class PollerTest {
         assertThat(events).isEmpty();
         run(2);
         assertThat(events).containsExactly("read");
+    }
+
+    @Test
+    void besideManyRequestsAnswersAreReadInEveryPeriod() {
+        poller.add(new Endless(
+                Poller.Kind.REQUESTS,
+                () -> loop.workedNanos += Duration.ofMillis(4).toNanos()));
+        poller.add(new Endless(Poller.Kind.ANSWERS, () -> events.add("answers")));
+        poller.add(new Endless(Poller.Kind.REQUESTS, sealing::request));
+        run(120);
+        assertThat(Collections.frequency(events, "answers"))
+                .isGreaterThan(Collections.frequency(events, "seal") - 2)
+                .isGreaterThan(5);
     }
 
     @Test
@@ -84,6 +98,17 @@ class PollerTest {
                 events.add("given back");
             }
         });
+    }
+
+    private record Endless(Poller.Kind kind, Runnable onRead) implements Poller.Socket {
+        @Override
+        public Poller.Read read() {
+            onRead.run();
+            return Poller.Read.ALL;
+        }
+
+        @Override
+        public void stopPolling() {}
     }
 
     /** Simulated time stands still in a task, so the time of the work is added to the clock. */
