@@ -12,10 +12,16 @@ public final class Pace {
     /** An accept waits for one tick and an order for five, which must fit well within 50 and 250 ms. */
     private static final Duration USUAL = Duration.ofMillis(10);
 
-    private static final Duration LONGEST = Duration.ofMillis(20);
+    private static final Duration LONGEST = Duration.ofMillis(24);
 
-    /** For the wait for a tick and the node's own work. The rest of an accept's 50 ms is for the network, the caller and a collection. */
-    private static final Duration MOST_FOR_AN_ACCEPT = Duration.ofMillis(35);
+    /** On a full core the work takes as long as the wait, so a longer tick would miss the limit by itself. */
+    private static final Duration LONGEST_IF_FULL = Duration.ofMillis(20);
+
+    /** For the wait for a tick, the node's own work and a stall. The rest of an accept's 50 ms is for the network and the caller. */
+    private static final Duration MOST_FOR_AN_ACCEPT = Duration.ofMillis(44);
+
+    /** A collection. The requests that gather meanwhile delay later ones too, and the more so the less time the core has to spare. */
+    private static final Duration USUAL_STALL = Duration.ofMillis(10);
 
     /** A core that has less than this to spare in each period is slow to catch up after a stall, which costs more than a longer tick. */
     private static final Duration IDLE_IN_A_PERIOD = Duration.ofMillis(2);
@@ -50,7 +56,8 @@ public final class Pace {
     private double requestsANanosecond;
     private long lastNanos = System.nanoTime();
     private Cores cores = Cores.IDLE;
-    private long affordedNanos;
+    private double acceptsASecond;
+    private Duration slowAccept = Duration.ZERO;
 
     /** Call it on the loop, for each request of a client. */
     public void countRequest() {
@@ -69,8 +76,8 @@ public final class Pace {
 
     /** The node's recent orders, and how long the slowest hundredth took from being read to being answered. Call it on the loop. */
     public void noteAccepts(double perSecond, Duration p99) {
-        affordedNanos = Math.min(MOST_FOR_AN_ACCEPT.minus(p99).toNanos(), (long)
-                (LONGEST.toNanos() * perSecond / ORDERS_A_SECOND_FOR_LONGEST));
+        acceptsASecond = perSecond;
+        slowAccept = p99;
     }
 
     /** The period of a tick that begins now. */
@@ -89,7 +96,11 @@ public final class Pace {
     private long mostNanos(double busyShare) {
         double idleShare = Math.clamp(1 - busyShare, 0, cores.idle);
         double idleNanos = IDLE_IN_A_PERIOD.toNanos() + cores.kernelShare * IDLE_FOR_THE_KERNEL.toNanos();
-        long neededNanos = (long) (idleNanos / idleShare);
-        return Math.clamp(Math.max(neededNanos, affordedNanos), USUAL.toNanos(), LONGEST.toNanos());
+        double neededNanos = Math.min(idleNanos / idleShare, (double) LONGEST_IF_FULL.toNanos());
+        double catchingUpNanos = USUAL_STALL.toNanos() * (1 - idleShare) / idleShare;
+        double affordedNanos = Math.min(
+                MOST_FOR_AN_ACCEPT.toNanos() - slowAccept.toNanos() - catchingUpNanos,
+                LONGEST.toNanos() * Math.min(1, acceptsASecond / ORDERS_A_SECOND_FOR_LONGEST));
+        return Math.max(USUAL.toNanos(), Math.round(Math.max(neededNanos, affordedNanos)));
     }
 }

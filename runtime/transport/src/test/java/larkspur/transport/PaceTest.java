@@ -45,11 +45,17 @@ class PaceTest {
     @Test
     void aSaleSpendsWhatIsLeftOfTheLimitOnLongerTicks() {
         pace.noteAccepts(2100, Duration.ofMillis(10));
-        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(20));
-        pace.noteAccepts(2100, Duration.ofMillis(21));
-        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(14));
+        assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(24));
+        pace.noteAccepts(2100, Duration.ofMillis(20));
+        assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(14));
         pace.noteAccepts(2100, Duration.ofMillis(90));
         assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(10));
+    }
+
+    @Test
+    void aCoreThatIsSlowToCatchUpKeepsTheRestOfTheLimitForStalls() {
+        pace.noteAccepts(5000, Duration.ofMillis(10));
+        assertThat(periodAfter(20_000, 0.75)).isEqualTo(Duration.ofMillis(10));
     }
 
     @Test
