@@ -20,7 +20,13 @@ The list's rows are corrected when a refund changes, because an archived order i
 
 The second mug and the early retry leave the same records, apart from the time at which the node heard of the failure, and that says nothing of the shop's intent. So no rule over these records gets both right. Now a debt falls only where the order has no room for both refunds, in a line's units or in its total. Otherwise it stays, as an upper bound. The order's page and the refund's dialog then name the later refunds, say that Larkspur can't tell, and offer no **Try again…**. The new cases are in `OwedRefundsTest`, and in `decisions.test.js` as "failed refunds are not offered again". The tests that required a refund without lines to lower a debt now require that it does not.
 
-**What is left.** A retry without lines, or of some of a line's units, leaves the failed refund listed while the order has room for both (`OwedRefundsTest.aRetryWithoutLinesLeavesNothingOwed` is expected to fail). Only a field that names the failed refund can mend that. A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.
+**The second fix.** A refund's request can name the failed refunds that it pays again, in `retry_of`. The name is in the note's memo, so it outlasts a restore. The shard refuses a retry for more than those still owe (409 `not_owed`), so two clerks or a clerk and a program can't both pay.
+**Try again…** sends it. While anything is owed, **Refund…** makes the clerk choose between paying that and something else. A default would have been wrong either way: one hides a debt, and the other leaves a paid one listed.
+A retry of a refund that still reads `refunded` is refused too, although its shop may have heard of the return first. Taking it would pay twice if the shop were wrong, and waiting costs a minute.
+No cluster version is needed. A leader of 0.6.0 stores the field without checking it and leaves it out of the memo, and the debt is then an upper bound as before.
+The tests are `RefundsTest.aFailedRefundIsPaidAgainOnlyOnceAndOnlyUpToWhatItOwes`, four in `OwedRefundsTest`, and "a refund must say whether it pays what is owed" in `decisions.test.js`.
+
+**What is left.** A program that sends no `retry_of` leaves the records that the two mugs leave, so its failed refund stays listed as an upper bound, with the doubt named. A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.
 
 **Beside release 0.6.0.** A model tester found that a failed refund left the list for good if a later refund took its room, and then failed under a leader of 0.6.0, which does not put a row back.
-A row is now deleted only once none of its order's refunds is open. Until then the page leaves it out. `owed_refund_leaves_the_list.py` in `experiments/finds/0.7.0/state` failed before and passes now. It needs the real 0.6.0, and has no test in the suite.
+A row is now deleted only once none of its order's refunds is open. Until then the page leaves it out. `owed_refund_leaves_the_list.py` in `experiments/finds/0.7.0/state` failed before and passes now. It needs the real 0.6.0. `RefundsTest.aFailedRefundKeepsItsRowWhileARefundIsOpen` checks the rule itself.

@@ -207,6 +207,30 @@ for (const [name, lines, bodies, most] of [
   });
 }
 
+test("a refund must say whether it pays what is owed, and then takes the debts over", async () => {
+  const order = await sell("owed-twice", { payment_token: "tok_norefund" });
+  await refund(order, { amount: 500 });
+  await refund(order, { amount: 700, retry_of: [] });
+  const page = await visit(order);
+  await sees(page, "$12.00 is still owed");
+  const sent = watchChanges(page);
+
+  await button(page, "Refund…").click();
+  await page.getByLabel("Amount in USD").fill("12");
+  await button(page, "Refund order · $12.00").click();
+  await sees(page, "Say whether this refund pays what is owed");
+  assert.deepEqual(sent, []);
+  await page.getByLabel("This refund pays").selectOption("owed");
+  await inspect(page, "decisions-purpose");
+  await button(page, "Refund order · $12.00").click();
+  await sees(page, "turned the refund down");
+
+  const { refunds, owed_refunds } = await read(order);
+  assert.deepEqual(owed_refunds, [{ id: refunds[2].id, amount: 1200 }]);
+  const again = await cluster.change(order, "refunds", { amount: 500, retry_of: [refunds[0].id] });
+  assert.equal((await again.json()).code, "not_owed");
+});
+
 test("a refund's dialog sends nothing once somebody else has made a refund", async () => {
   const order = await sell("contested");
   const page = await visit(order);

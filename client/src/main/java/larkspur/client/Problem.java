@@ -24,7 +24,8 @@ public record Problem(int status, String code, String detail, String field, Dura
             not_dismissible capture_not_failed stale_token unsafe too_large tls_required unsupported_media_type key_reused
             key_expired not_charged refund_too_large too_many_refunds not_confirmed too_many_shipments not_erasable
             internal_error backlog_full storage_full overloaded unavailable order_unknown unseen_dead_letter
-            limit_reached no_card_needed no_such_line too_many_units no_such_wait wait_closed waiting_full not_amendable wait_passed address_not_kept no_shortage""".split("\\s"));
+            limit_reached no_card_needed no_such_line too_many_units no_such_wait wait_closed waiting_full not_amendable wait_passed address_not_kept no_shortage
+            not_owed""".split("\\s"));
 
     private static final Pattern SECONDS = Pattern.compile("\\d{1,6}");
 

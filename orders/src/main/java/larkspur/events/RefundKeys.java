@@ -60,11 +60,7 @@ public final class RefundKeys {
 
     /** What a refund's note keeps for a restore, besides what its key spells. */
     public static ByteString memoOf(Refund refund) {
-        return Refund.newBuilder()
-                .addAllLines(refund.getLinesList())
-                .setRequestedAt(refund.getRequestedAt())
-                .build()
-                .toByteString();
+        return withMemoOf(refund, Refund.newBuilder()).build().toByteString();
     }
 
     /** The refund as this verdict of its call or its note shows it. A note's verdict only shows that the provider has stored it. */
@@ -91,7 +87,7 @@ public final class RefundKeys {
             refund.setSettledAt(later.getSettledAt());
         }
         if (known.getRequestedAt() == 0 || (known.getAmount() != later.getAmount() && later.getRequestedAt() != 0)) {
-            refund.setRequestedAt(later.getRequestedAt()).clearLines().addAllLines(later.getLinesList());
+            var _ = withMemoOf(later, refund);
         }
         return known.getProviderReference().isEmpty()
                 ? refund.setProviderReference(later.getProviderReference()).build()
@@ -108,6 +104,11 @@ public final class RefundKeys {
                         ? call.toBuilder().setResult("not_refunded").build()
                         : call)
                 .toList();
+    }
+
+    private static Refund.Builder withMemoOf(Refund source, Refund.Builder refund) {
+        refund.setRequestedAt(source.getRequestedAt()).clearLines().addAllLines(source.getLinesList());
+        return source.hasRetryOf() ? refund.setRetryOf(source.getRetryOf()) : refund.clearRetryOf();
     }
 
     private static String nameOf(Refund refund) {

@@ -2,13 +2,18 @@ package larkspur.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import larkspur.events.v1.Refund;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.ListUnpaidRefunds;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.RefundOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.UnpaidRefund;
 import larkspur.orders.RulesBench.Sent;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +100,56 @@ class RefundsTest {
         }
 
         assertThat(bench.decide(refund("more", 1)).getRefusal()).isEqualTo(Refusal.TOO_MANY_REFUNDS);
+    }
+
+    @Test
+    void aFailedRefundIsPaidAgainOnlyOnceAndOnlyUpToWhatItOwes() {
+        charge();
+        String failed = bench.decide(refund("a", 500)).getRefund().getId();
+        assertThat(bench.decide(retry("early", 500, failed)).getRefusal()).isEqualTo(Refusal.NOT_OWED);
+        bench.payment.answer("not_refunded");
+
+        assertThat(bench.decide(retry("much", 501, failed)).getRefusal()).isEqualTo(Refusal.NOT_OWED);
+        assertThat(bench.insist(retry("early", 500, failed)).hasRefund()).isTrue();
+        assertThat(bench.decide(retry("early", 500, failed)).getRepeated()).isTrue();
+        assertThat(bench.decide(retry("early", 500, "ref_other")).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        assertThat(bench.decide(retry("c", 500, failed)).getRefusal()).isEqualTo(Refusal.NOT_OWED);
+        bench.payment.answer("refunded");
+        assertThat(listedAsFailed()).isEmpty();
+    }
+
+    /** Release 0.6.0 would not put the row back if it led when the open refund failed. */
+    @Test
+    void aFailedRefundKeepsItsRowWhileARefundIsOpen() {
+        charge();
+        bench.decide(refund("a", 500));
+        bench.payment.answer("not_refunded");
+        bench.decide(refund("b", REST));
+
+        assertThat(listedAsFailed()).isEmpty();
+        assertThat(rowsOfFailedRefunds()).isOne();
+        bench.payment.answer("refunded");
+        assertThat(rowsOfFailedRefunds()).isZero();
+    }
+
+    private List<UnpaidRefund> listedAsFailed() {
+        return bench.ask(Request.newBuilder()
+                        .setListUnpaidRefunds(
+                                ListUnpaidRefunds.newBuilder().setFailed(true).setLimit(10)))
+                .getUnpaidRefunds()
+                .getRefundsList();
+    }
+
+    private int rowsOfFailedRefunds() {
+        List<UnpaidRefund> rows = new ArrayList<>();
+        Tables.FAILED_REFUNDS.scan(bench.intake, ByteString.EMPTY, ByteString.EMPTY, (_, row) -> rows.add(row));
+        return rows.size();
+    }
+
+    private Request.Builder retry(String key, long amount, String failed) {
+        Request.Builder request = refund(key, amount);
+        request.getRefundBuilder().getDetailsBuilder().getRetryOfBuilder().addIds(failed);
+        return request;
     }
 
     private void charge() {

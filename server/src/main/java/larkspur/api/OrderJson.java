@@ -78,6 +78,7 @@ final class OrderJson {
     private static final byte[] ADDED_AT = fragment(",'added_at':");
     private static final byte[] PENDING_CHANGES = fragment(",'pending_changes':[");
     private static final Words<PendingChange.Kind> KIND = new Words<>(PendingChange.Kind.class, "{'kind':");
+    private static final byte[] RETRY_OF = fragment(",'retry_of':[");
     private static final byte[] REFUND = fragment(",'refund':");
     private static final byte[] SHIPMENT = fragment(",'shipment':");
     private static final byte[] ACTIONS = fragment(",'actions':[");
@@ -331,6 +332,13 @@ final class OrderJson {
         times.write(json.raw(SETTLED_AT), refund.getSettledAt());
         json.raw(PROVIDER_REFERENCE).stringOrNull(refund.getProviderReference());
         json.raw(REFUND_REASON).stringOrNull(refund.getReason());
+        if (refund.hasRetryOf()) {
+            json.raw(RETRY_OF);
+            for (int i = 0; i < refund.getRetryOf().getIdsCount(); i++) {
+                (i == 0 ? json : json.raw(',')).string(refund.getRetryOf().getIds(i));
+            }
+            json.raw(']');
+        }
         if (!refund.getMetadata().isEmpty()) {
             json.raw(METADATA).raw(refund.getMetadata().toByteArray());
         }

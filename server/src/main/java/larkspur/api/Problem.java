@@ -202,6 +202,12 @@ final class Problem extends RuntimeException {
                         "The order's refunds, pending ones included, would come to more than its total.");
             case LIMIT_REACHED, NO_SUCH_LINE, TOO_MANY_UNITS, NOT_AMENDABLE ->
                 throw new IllegalArgumentException(refusal + " needs its reply");
+            case NOT_OWED ->
+                new Problem(
+                        409,
+                        "not_owed",
+                        "The refunds in retry_of must be among the order's owed_refunds, and owe at least this amount"
+                                + " together. One that a bank has just sent back is listed there within about a minute.");
             case TOO_MANY_REFUNDS ->
                 new Problem(
                         409,

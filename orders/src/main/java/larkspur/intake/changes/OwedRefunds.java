@@ -3,17 +3,22 @@ package larkspur.intake.changes;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.waits.Amendments;
 
 /**
- * The most that an order's failed refunds can still owe its customer. A request doesn't say whether it tries a failed refund again, so a
- * debt falls only where the order has no room for both, in its units or in its total. A retry takes the debt over, and owes it in turn if it fails too.
+ * The most that an order's failed refunds can still owe its customer. A debt falls by a refund that names it as the one that it tries again,
+ * or where the order has no room for both, in its units or in its total. A retry takes the debt over, and owes it in turn if it fails too.
  */
 public final class OwedRefunds {
     private OwedRefunds() {}
@@ -25,21 +30,32 @@ public final class OwedRefunds {
         }
         PackedBasket ordered = PackedBasket.of(basket.get());
         Map<Integer, Long> named = new HashMap<>();
+        // A recovery adds refunds in the order in which the provider lists them.
+        List<Refund> byTime = refunds.stream()
+                .sorted(Comparator.comparingLong(Refund::getRequestedAt))
+                .toList();
         Map<Refund, Long> debts = new LinkedHashMap<>();
         long refundable = total;
-        // A recovery adds refunds in the order in which the provider lists them.
-        for (Refund refund : refunds.stream()
-                .sorted(Comparator.comparingLong(Refund::getRequestedAt))
-                .toList()) {
-            if (namesNoNewUnit(refund, named, ordered)) {
-                takeOver(debts, refund);
-            }
-            refund.getLinesList().forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
+        for (Refund refund : byTime) {
             if (refund.getStatus() == Refund.Status.FAILED) {
                 debts.put(refund, refund.getAmount());
             } else {
                 refundable -= refund.getAmount();
             }
+        }
+        Set<Refund> earlier = new HashSet<>();
+        for (Refund refund : byTime) {
+            List<String> retried = refund.getRetryOf().getIdsList();
+            if (retried.isEmpty()) {
+                if (namesNoNewUnit(refund, named, ordered)) {
+                    takeOver(debts, refund, failed -> earlier.contains(failed) && shareALine(refund, failed));
+                }
+                refund.getLinesList()
+                        .forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
+            } else {
+                takeOver(debts, refund, failed -> retried.contains(failed.getId()));
+            }
+            earlier.add(refund);
         }
         Map<String, Long> owed = new LinkedHashMap<>();
         for (Map.Entry<Refund, Long> debt : debts.entrySet()) {
@@ -52,10 +68,14 @@ public final class OwedRefunds {
         return owed;
     }
 
-    private static void takeOver(Map<Refund, Long> debts, Refund later) {
+    static Map<String, Long> of(StoredOrder order, List<Refund> refunds) {
+        return of(refunds, order.state().total, () -> Amendments.basketOf(order));
+    }
+
+    private static void takeOver(Map<Refund, Long> debts, Refund later, Predicate<Refund> isRetried) {
         long left = later.getAmount();
         List<Map.Entry<Refund, Long>> retried = debts.entrySet().stream()
-                .filter(debt -> shareALine(later, debt.getKey()))
+                .filter(debt -> isRetried.test(debt.getKey()))
                 .sorted(Comparator.comparing(debt -> debt.getValue() != later.getAmount()))
                 .toList();
         for (Map.Entry<Refund, Long> debt : retried) {

@@ -2,6 +2,7 @@ package larkspur.intake.changes;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,6 +48,9 @@ public final class Refunds {
 
     /** Of all of an order's refunds together, with their lines, reasons and metadata. */
     public static final int MOST_BYTES = 64 << 10;
+
+    /** The ids of those that one refund tries again must fit into its note's memo. */
+    public static final int MOST_RETRIED = 20;
 
     private Refunds() {}
 
@@ -135,11 +139,14 @@ public final class Refunds {
         if (state.charge != Charge.CHARGED) {
             return Refusals.of(Refusal.NOT_CHARGED);
         }
+        Refund details = request.getRefund().getDetails();
+        if (!isOwed(order, details.getRetryOf().getIdsList(), asked)) {
+            return Refusals.of(Refusal.NOT_OWED);
+        }
         long left = left(state);
         if (left <= 0 || asked > left) {
             return Refusals.of(Refusal.REFUND_TOO_LARGE);
         }
-        Refund details = request.getRefund().getDetails();
         if (state.refunds.size() >= MOST_PER_ORDER
                 || details.getSerializedSize()
                                 + state.refunds.stream()
@@ -163,6 +170,16 @@ public final class Refunds {
         ask(order, refund);
         Authorship.record(order, Verb.REFUND, id, request.getBy());
         return Wishes.awaitNote(order);
+    }
+
+    /** Whether each of the refunds that a new one tries again is still owed, and all together at least its amount. */
+    private static boolean isOwed(StoredOrder order, List<String> retried, long amount) {
+        if (retried.isEmpty()) {
+            return true;
+        }
+        Map<String, Long> owed = OwedRefunds.of(order, order.state().refunds);
+        return owed.keySet().containsAll(retried)
+                && amount <= retried.stream().mapToLong(owed::get).sum();
     }
 
     private static boolean wishesExceedLines(StoredOrder order) {
@@ -196,6 +213,7 @@ public final class Refunds {
         Refund details = request.getDetails();
         if ((asked == 0 ? !earlier.getRest() : asked != earlier.getAmount())
                 || !earlier.getLinesList().equals(details.getLinesList())
+                || (earlier.hasRetryOf() && !earlier.getRetryOf().equals(details.getRetryOf()))
                 || !(earlier.getReason().isEmpty() || earlier.getReason().equals(details.getReason()))
                 || !(earlier.getMetadata().isEmpty() || earlier.getMetadata().equals(details.getMetadata()))) {
             return Refusals.of(Refusal.KEY_REUSED);

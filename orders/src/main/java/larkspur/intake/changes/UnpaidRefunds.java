@@ -16,7 +16,6 @@ import larkspur.intake.v1.ListUnpaidRefunds;
 import larkspur.intake.v1.RefundFailures;
 import larkspur.intake.v1.UnpaidRefund;
 import larkspur.intake.v1.UnpaidRefundPage;
-import larkspur.intake.waits.Amendments;
 import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
 import larkspur.spi.Table;
@@ -53,8 +52,8 @@ public final class UnpaidRefunds {
                 Tables.WAITING_REFUNDS.delete(tx, keyOf(order, earlier));
             }
         }
-        Map<String, Long> owedBefore = owed(order, before);
-        Map<String, Long> owed = owed(order, after);
+        Map<String, Long> owedBefore = OwedRefunds.of(order, before);
+        Map<String, Long> owed = OwedRefunds.of(order, after);
         for (Refund refund : after) {
             String id = refund.getId();
             if (RefundLists.isOpen(refund) && Tables.WAITING_REFUNDS.get(tx, keyOf(order, refund)) == null) {
@@ -106,15 +105,11 @@ public final class UnpaidRefunds {
     private static long owedNow(Transaction tx, UnpaidRefund row) {
         try {
             return StoredOrder.find(tx, new OrderRef(row.getOrder()))
-                    .map(order -> owed(order, order.state().refunds).getOrDefault(row.getId(), 0L))
+                    .map(order -> OwedRefunds.of(order, order.state().refunds).getOrDefault(row.getId(), 0L))
                     .orElse(row.getAmount());
         } catch (FileAbsent _) {
             return row.getAmount();
         }
-    }
-
-    private static Map<String, Long> owed(StoredOrder order, List<Refund> refunds) {
-        return OwedRefunds.of(refunds, order.state().total, () -> Amendments.basketOf(order));
     }
 
     public static long recentFailures(Transaction tx) {

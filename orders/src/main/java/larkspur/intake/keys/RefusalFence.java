@@ -49,6 +49,7 @@ public final class RefusalFence {
             Refusal.NOT_CHARGED,
             Refusal.REFUND_TOO_LARGE,
             Refusal.TOO_MANY_REFUNDS,
+            Refusal.NOT_OWED,
             Refusal.NOT_CONFIRMED,
             Refusal.TOO_MANY_SHIPMENTS,
             Refusal.NOT_DISMISSIBLE,

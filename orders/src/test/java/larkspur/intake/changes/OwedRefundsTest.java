@@ -11,8 +11,8 @@ import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
+import larkspur.events.v1.RetryOf;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwedRefundsTest {
     private static final long TOTAL = 200;
@@ -105,9 +105,34 @@ class OwedRefundsTest {
     }
 
     @Test
-    @ExpectedToFail("A request can't name the refund that it tries again")
     void aRetryWithoutLinesLeavesNothingOwed() {
-        assertThat(owed(refund(1, FAILED, 40), refund(2, REFUNDED, 40))).isEmpty();
+        assertThat(owed(refund(1, FAILED, 40), retry(refund(2, REFUNDED, 40), "1")))
+                .isEmpty();
+    }
+
+    @Test
+    void oneRetryPaysSeveralDebtsAndOnlyThoseThatItNames() {
+        assertThat(owed(
+                        refund(1, FAILED, 10),
+                        refund(2, FAILED, 20),
+                        refund(3, FAILED, 30),
+                        retry(refund(4, REFUNDED, 30), "1", "2")))
+                .isEqualTo(Map.of("3", 30L));
+    }
+
+    @Test
+    void aRetryOfOneUnitDoesNotCountAsTheOther() {
+        assertThat(owed(
+                        refund(1, FAILED, 40, ONE_OF_TWO_MUGS),
+                        retry(refund(2, FAILED, 40, ONE_OF_TWO_MUGS), "1"),
+                        refund(3, REFUNDED, 40, ONE_OF_TWO_MUGS)))
+                .isEqualTo(Map.of("2", 40L));
+    }
+
+    @Test
+    void aRetryCountsThoughItsClockWasBehind() {
+        assertThat(owed(refund(2, FAILED, 40), retry(refund(1, REFUNDED, 40), "2")))
+                .isEmpty();
     }
 
     @Test
@@ -120,6 +145,12 @@ class OwedRefundsTest {
 
     private static Map<String, Long> owed(Refund... refunds) {
         return OwedRefunds.of(List.of(refunds), TOTAL, BASKET::toByteString);
+    }
+
+    private static Refund retry(Refund refund, String... of) {
+        return refund.toBuilder()
+                .setRetryOf(RetryOf.newBuilder().addAllIds(List.of(of)))
+                .build();
     }
 
     private static Line.Builder line(String sku, int quantity) {

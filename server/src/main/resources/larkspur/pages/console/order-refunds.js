@@ -11,6 +11,8 @@ import { outcomeOf } from "./refund-outcome.js";
 import { api, may } from "./session.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
+/** As `Refunds.MOST_RETRIED`. */
+const MOST_RETRIED = 20;
 const STATES = { refunded: "which is paid", pending: "which is not paid yet", failed: "which failed too" };
 
 const pathOf = (order) => url`/v1/customers/${order.customer}/orders/${order.id}`;
@@ -23,12 +25,14 @@ export function refundable(order) {
 const nameOf = (order, refund) =>
   `refund ${order.refunds.indexOf(refund) + 1} (${money(refund.amount, order.currency)})`;
 
-/** The other refunds that may have tried this one again: all but those that are known to be earlier, or for other lines. */
+/** The other refunds that may have tried this one again: all but those that say what they retry, or are known to be earlier or for other lines. */
 function possibleRetries(order, failed) {
   const isEarlier = ({ requested_at }) => requested_at && failed.requested_at && requested_at < failed.requested_at;
   const isForOtherLines = ({ lines }) =>
     lines?.length && failed.lines?.length && !lines.some(({ line }) => failed.lines.some((own) => own.line === line));
-  return order.refunds.filter((other) => other !== failed && !isEarlier(other) && !isForOtherLines(other));
+  return order.refunds.filter(
+    (other) => other !== failed && !other.retry_of && !isEarlier(other) && !isForOtherLines(other),
+  );
 }
 
 function doubtAbout(order, failed) {
@@ -102,13 +106,19 @@ export function proposeRefund(order, failed = null) {
   const firstTyped = failed ? money(owedOf(order, failed), order.currency) : "";
   let typed = firstTyped;
   let mayBeOwn = false;
+  // Only the clerk knows whether a refund pays a debt, and a wrong default would hide that debt or have it paid twice.
+  const mustSayWhy = !failed && owedSum(order) > 0;
+  let retryOf = failed && [failed.id];
   // Without an amount the API refunds all that is left by then, which may be more than the dialog shows.
   const amount = () =>
     typed === "" && !failed && !units.some(Boolean) ? refundable(order) : parseMoney(typed, order.currency);
 
   const act = async () => {
     const lines = units.map((quantity, line) => ({ line, quantity })).filter(({ quantity }) => quantity > 0);
-    const body = { amount: amount(), ...(lines.length > 0 && { lines }) };
+    const body = { amount: amount(), ...(lines.length > 0 && { lines }), ...(retryOf && { retry_of: retryOf }) };
+    if (mustSayWhy && !retryOf) {
+      throw new Failure(400, "Say whether this refund pays what is owed, or is for something else.");
+    }
     if (!body.amount) {
       throw new Failure(400, `Give an amount of ${order.currency} above zero, such as ${money(1250, order.currency)}.`);
     }
@@ -119,6 +129,9 @@ export function proposeRefund(order, failed = null) {
     };
     const accepted = await api(`${pathOf(order)}/refunds`, { method: "POST", key, body, onRepeat }).catch((failure) => {
       mayBeOwn ||= isInDoubt(failure);
+      if (failure.code === "not_owed") {
+        throw new Failure(409, `Less than ${money(body.amount, order.currency)} is owed, so nothing was refunded.`);
+      }
       throw failure.code === "key_reused"
         ? new Failure(
             422,
@@ -141,11 +154,21 @@ export function proposeRefund(order, failed = null) {
   const onInput = (event) => {
     typed = event.target.value;
   };
+  const onChange = (event) => {
+    const owed = order.owed_refunds.slice(0, MOST_RETRIED).map(({ id }) => id);
+    retryOf = { owed, other: [] }[event.target.value];
+  };
+  const purpose = html`<select @change=${onChange}>
+    <option value="">Choose…</option>
+    <option value="owed">What is owed for failed refunds</option>
+    <option value="other">Something else</option>
+  </select>`;
   const all = failed
     ? ""
     : `. If you name no units, leave it empty for all ${money(refundable(order), order.currency)}`;
   return confirm("refund", "Refund this order?", () => ({
     content: html`${owedNotice(order)}${receipt(order)}
+      ${mustSayWhy ? field("This refund pays", purpose) : ""}
       ${order.lines.map((each, line) => (left[line] > 0 ? unitField(each, line) : ""))}
       ${field(`Amount in ${order.currency}${all}`, html`<input inputmode="decimal" autocomplete="off" value=${firstTyped} @input=${onInput}>`)}`,
     button: "Refund order",
