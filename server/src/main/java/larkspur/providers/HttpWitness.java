@@ -148,10 +148,7 @@ public final class HttpWitness implements Witness {
         ask(
                 HttpRequest.get(
                         ReturnedRefunds.PATH + "?cursor=" + encode(cursor), UNCACHED.with("stored-only", "true")),
-                response -> switch (response.status()) {
-                    case 200, 404, 405 -> ReturnedRefunds.pageOf(response);
-                    default -> unexpected(ReturnedRefunds.PATH, response);
-                },
+                ReturnedRefunds::pageOf,
                 Failed::new,
                 callback);
     }

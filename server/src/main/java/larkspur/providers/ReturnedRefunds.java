@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import larkspur.engine.fence.Witness.ReversalsAnswer;
+import larkspur.engine.fence.Witness.Failed;
 import static larkspur.providers.AnswerReader.required;
 
 import java.time.Duration;
@@ -103,7 +105,11 @@ public final class ReturnedRefunds {
     private void readPage() {
         String target = PATH + "?cursor=" + HttpWitness.encode(cursor);
         region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
-            Reversals page = result instanceof HttpResponse response ? pageOf(response) : Reversals.NONE;
+            ReversalsAnswer answer = result instanceof HttpResponse response ? pageOf(response) : Reversals.NONE;
+            if (answer instanceof Failed(String error)) {
+                LOG.warn("Refunds that have come back may still read as refunded: {}", error);
+            }
+            Reversals page = answer instanceof Reversals read ? read : Reversals.NONE;
             if (page.reversals().isEmpty() || page.cursor().equals(cursor)) {
                 awaitRound();
             } else {
@@ -114,18 +120,14 @@ public final class ReturnedRefunds {
     }
 
     /** An adapter whose provider sends no refund back need not have the list. */
-    static Reversals pageOf(HttpResponse response) {
+    static ReversalsAnswer pageOf(HttpResponse response) {
         return switch (response.status()) {
             case 200 ->
-                new AnswerReader().read(response.body(), ReturnedRefunds::pageIn, error -> unread(PATH + ": " + error));
+                new AnswerReader()
+                        .<ReversalsAnswer>read(response.body(), ReturnedRefunds::pageIn, error -> new Failed(PATH + ": " + error));
             case 404, 405 -> Reversals.NONE;
-            default -> unread(HttpProvider.describe(PATH, response));
+            default -> new Failed(HttpProvider.describe(PATH, response));
         };
-    }
-
-    private static Reversals unread(String error) {
-        LOG.warn("Refunds that have come back may still read as refunded: {}", error);
-        return Reversals.NONE;
     }
 
     private static Reversals pageIn(JsonScanner in) {

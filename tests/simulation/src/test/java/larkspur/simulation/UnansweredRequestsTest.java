@@ -78,7 +78,6 @@ class UnansweredRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A recovery takes an unreadable list for an empty one", withExceptions = KnownFailure.class)
     void aReturnedRefundReadsFailedAfterARestoreThoughItsListWasUnreadableAtFirst() {
         List<String> returned = new ArrayList<>();
         AtomicInteger unreadableAnswers = new AtomicInteger();
@@ -113,6 +112,6 @@ class UnansweredRequestsTest {
             return shop.read(order).getRefunds(0).getStatus();
         });
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo("failed"));
+        assertThat(status).isEqualTo("failed");
     }
 }
