@@ -24,7 +24,7 @@ final class RecoveryEndpoints {
     }
 
     Runnable start(Call call) {
-        RecoverShard.Builder asked = RecoverShard.newBuilder().setStart(true);
+        RecoverShard.Builder asked = RecoverShard.newBuilder().setStart(true).setBy(call.author());
         JsonInput in = call.json();
         in.document(OPTIONS, field -> {
             switch (field) {

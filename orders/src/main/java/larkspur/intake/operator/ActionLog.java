@@ -1,5 +1,6 @@
 package larkspur.intake.operator;
 
+import larkspur.spi.RecoveryRow;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import java.util.Optional;
@@ -58,7 +59,7 @@ public final class ActionLog {
 
     /** Only a shard that needed the recovery records it. */
     public static void recordRecovery(Transaction tx) {
-        record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()));
+        record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()).setBy(RecoveryRow.read(tx).getAsked().getBy()));
     }
 
     /** Keeps a job for as long as the action that displaces it. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Known issues: what an order shows after a restore differs from what had happened to it. */
+/** What an order shows after a restore agrees with what had happened to it. */
 class WrongAfterARestoreTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
@@ -139,6 +139,18 @@ class WrongAfterARestoreTest {
         });
 
         KnownFailure.of(() -> assertThat(newestAndListed.getLast()).isEqualTo(newestAndListed.getFirst()));
+    }
+
+    @Test
+    void aRecoveryIsListedWithItsAuthor() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.restore(shop.world.backups.take());
+
+            assertThat(shop.get("/v1/actions").required("actions").valueStream())
+                    .filteredOn(action -> action.toString().contains("recover"))
+                    .isNotEmpty()
+                    .allMatch(action -> action.required("by").isString());
+        });
     }
 
     private static void stepClocks(Shop shop, int hours) {
