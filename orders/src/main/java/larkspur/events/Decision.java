@@ -32,8 +32,6 @@ public enum Decision {
     /** A waiting order is about to read stuck, so a recovery must park it. From cluster version 7. */
     STUCK;
 
-    private static final String DUPLICATE = "-duplicate";
-    private static final String TIMED_OUT = "-timedout";
     private static final Pattern NUMBER = Pattern.compile("-(?:passed|renewal)([0-9]{1,9})-");
 
     private final String word = name().toLowerCase(Locale.ROOT);
@@ -55,7 +53,7 @@ public enum Decision {
                 timeline,
                 word
                         + number
-                        + (reason == Reason.DUPLICATE ? DUPLICATE : reason == Reason.WAIT_TIMED_OUT ? TIMED_OUT : "")
+                        + markOf(reason)
                         + steps.stream().map(step -> "-" + Steps.service(step)).collect(Collectors.joining()));
     }
 
@@ -66,10 +64,19 @@ public enum Decision {
 
     /** Why an order was cancelled, by the text of its note's key. */
     public static Reason reasonIn(String noteKey) {
-        if (noteKey.contains(TIMED_OUT)) {
-            return Reason.WAIT_TIMED_OUT;
-        }
-        return noteKey.contains(DUPLICATE) ? Reason.DUPLICATE : Reason.NO_REASON;
+        return Stream.of(Reason.WAIT_TIMED_OUT, Reason.DUPLICATE, Reason.RESTORED)
+                .filter(reason -> noteKey.contains(markOf(reason)))
+                .findFirst()
+                .orElse(Reason.NO_REASON);
+    }
+
+    private static String markOf(Reason reason) {
+        return switch (reason) {
+            case WAIT_TIMED_OUT -> "-timedout";
+            case DUPLICATE -> "-duplicate";
+            case RESTORED -> "-restored";
+            default -> "";
+        };
     }
 
     /** The number in the key of a pass's or a renewal's note, or 0 for any other. */

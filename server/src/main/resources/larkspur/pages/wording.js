@@ -185,7 +185,14 @@ export function standing(order) {
     case "rejected":
       return { tone: "bad", badge: "Not completed", headline: reason ?? "We couldn't complete your order." };
     case "cancelled":
-      return { tone: "plain", badge: "Cancelled", headline: reason ?? "Your order is cancelled." };
+      return {
+        tone: "plain",
+        badge: "Cancelled",
+        headline:
+          order.reason === "restored"
+            ? "Sorry, our systems were interrupted, so we cancelled your order."
+            : (reason ?? "Your order is cancelled."),
+      };
     case "stuck":
       return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
     default:

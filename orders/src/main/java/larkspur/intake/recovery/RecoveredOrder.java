@@ -158,7 +158,7 @@ final class RecoveredOrder {
 
         boolean unasked = toCancel && !order.awaitsNote();
         if (unasked) {
-            Wishes.make(order, Decision.CANCELLED);
+            Wishes.make(order, new Wish(Decision.CANCELLED, List.of(), Restored.reasonToCancel(order.tx())));
         } else if (order.awaitsNote()) {
             Wishes.ask(order);
         }

@@ -22,6 +22,10 @@ public final class Restored {
         return Feature.RESTORED.isOnAt(tx.clusterVersion()) ? Reason.RESTORED : Reason.DELAYED;
     }
 
+    static Reason reasonToCancel(Transaction tx) {
+        return Feature.RESTORED.isOnAt(tx.clusterVersion()) ? Reason.RESTORED : Reason.NO_REASON;
+    }
+
     static void markHistory(StoredOrder order) {
         if (Feature.RESTORED.isOnAt(order.tx().clusterVersion())
                 && !History.endsWith(order.state(), Outcome.RESTORED)) {

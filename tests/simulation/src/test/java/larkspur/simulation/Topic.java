@@ -247,7 +247,7 @@ final class Topic implements Plant {
                         : rejected;
             case "rejected out_of_stock" -> wasAuthorized(order) ? AUTHORIZED + rejected + released : rejected;
             case "rejected undeliverable" -> RESERVED + rejected + released;
-            case "cancelled ", "cancelled wait_timed_out" ->
+            case "cancelled ", "cancelled wait_timed_out", "cancelled restored" ->
                 "(|" + AUTHORIZED + "|" + RESERVED + ")" + WAITS + " order_cancelled" + released;
             default -> " is not finished";
         };

@@ -42,7 +42,6 @@ class WrongAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A recovery gives its cancellations no reason", withExceptions = KnownFailure.class)
     void anOrderThatIsCancelledForItsLostBasketSaysWhy() {
         SeenOrder cancelled = Shop.outcome(SMALL, Plant.NONE, shop -> {
             Backups.Copy copy = shop.world.backups.take();
@@ -55,7 +54,7 @@ class WrongAfterARestoreTest {
 
         assertThat(cancelled.getStatus()).isEqualTo("cancelled");
         assertThat(cancelled.getBasketLost()).isTrue();
-        KnownFailure.of(() -> assertThat(cancelled.getReason()).isNotEmpty());
+        assertThat(cancelled.getReason()).isNotEmpty();
     }
 
     @Test
