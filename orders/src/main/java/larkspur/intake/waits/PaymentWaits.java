@@ -50,6 +50,8 @@ public final class PaymentWaits {
     /** The timer asks after this long, and then whenever the wait has become twice as old. It only makes up for a wake that never came. */
     private static final long FIRST_POLL_MILLIS = 30_000;
 
+    private static final int OPENINGS_PER_TIMELINE = 10_000;
+
     private PaymentWaits() {}
 
     public static void shopperNeeded(StoredOrder order, ShopperNeeded needed) {
@@ -191,11 +193,17 @@ public final class PaymentWaits {
                 .setState(Wait.State.OPEN)
                 .setUntil(order.tx().wallMillis() + checkout.getTimeoutMillis())
                 .setDueMillis(order.tx().elapsedMillis() + checkout.getTimeoutMillis())
-                .setOpening(order.state().waits.getPayment().getWait().getOpening() + 1)
+                .setOpening(nextOpening(order))
                 .setTriesLeft(triesLeft(order, checkout));
         order.apply(new Fact.ShopperAwaited(wait.getNeeds() == Wait.Need.ACTION ? wait.getPaymentReference() : ""));
         show(order, order.state().waits.getPayment().toBuilder().setWait(wait));
         Tables.AWAITED_SHOPPERS.put(order.tx(), order.ref().key(), Empty.getDefaultInstance());
+    }
+
+    /** The feed's ids name the opening, and a history that a restore has lost may have had more. */
+    private static int nextOpening(StoredOrder order) {
+        int first = order.tx().timeline() * OPENINGS_PER_TIMELINE;
+        return Math.max(first, order.state().waits.getPayment().getWait().getOpening()) + 1;
     }
 
     private static void end(StoredOrder order, Wait.State how, String by) {

@@ -60,7 +60,6 @@ class MisleadingFeedTest {
     private final Receiver receiver = new Receiver();
 
     @Test
-    @ExpectedToFail(value = "A restore takes the count of challenges back", withExceptions = KnownFailure.class)
     void aChallengeThatOpensAfterARestoreHasANewId() {
         Shop.run(SMALL, receiver, shop -> {
             shop.fail("refuse authorize");
@@ -78,7 +77,7 @@ class MisleadingFeedTest {
         FeedEvent second = challenges().getLast();
         assertThat(second.getWait().getPaymentReference())
                 .isNotEqualTo(first.getWait().getPaymentReference());
-        KnownFailure.of(() -> assertThat(EventIds.of(second)).isNotEqualTo(EventIds.of(first)));
+        assertThat(EventIds.of(second)).isNotEqualTo(EventIds.of(first));
     }
 
     @Test
