@@ -115,7 +115,6 @@ class WrongAfterARestoreTest {
 
     /** Payment's clock and the nodes' steady clocks both show that the other two have stepped. */
     @Test
-    @ExpectedToFail(value = "Two clocks that step together date an order's id", withExceptions = KnownFailure.class)
     void ordersOfTwoHistoriesAreListedNewestFirstThoughTheWarehousesClockSteppedWithTheNodes() {
         List<String> newestAndListed = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
             shop.world.providers.letWarehouseEchoClocks();
@@ -137,7 +136,7 @@ class WrongAfterARestoreTest {
             return List.of(newer.getId(), listed.get(0).required("id").asString());
         });
 
-        KnownFailure.of(() -> assertThat(newestAndListed.getLast()).isEqualTo(newestAndListed.getFirst()));
+        assertThat(newestAndListed.getLast()).isEqualTo(newestAndListed.getFirst());
     }
 
     @Test
