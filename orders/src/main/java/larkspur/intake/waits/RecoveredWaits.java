@@ -55,7 +55,6 @@ public final class RecoveredWaits {
         }
         // The warehouse's adapter would have had both the booking and the note of a pass that amends it.
         boolean mayLackAmendment = ledger.made(Effect.BOOKING).isEmpty()
-                && ledger.dispatch().isEmpty()
                 && ledger.wasCaptureAsked()
                 && Stream.of(Step.PAYMENT, Step.STOCK, Step.SHIPPING)
                         .anyMatch(gate -> Waits.holdsBack(order.state(), gate));

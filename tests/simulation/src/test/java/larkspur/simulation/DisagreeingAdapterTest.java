@@ -144,9 +144,6 @@ class DisagreeingAdapterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Recovery suspects a lost amendment only of an order that has not been dispatched",
-            withExceptions = KnownFailure.class)
     void aShippedOrderWhoseNewAddressIsLostDoesNotShowItsOldOne() {
         unjudged(shop -> {
             SeenOrder order = waiting(shop, "shipping");
@@ -164,7 +161,7 @@ class DisagreeingAdapterTest {
 
             SeenOrder found = shop.read(order);
             assertThat(found.getCharge()).isEqualTo("charged");
-            KnownFailure.of(() -> assertThat(found.hasAmended()).isTrue());
+            assertThat(found.hasAmended()).isTrue();
             assertThat(found.getAmended().hasShipTo()).isFalse();
         });
     }
