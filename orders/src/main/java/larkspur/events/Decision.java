@@ -32,6 +32,8 @@ public enum Decision {
     /** A waiting order is about to read stuck, so a recovery must park it. From cluster version 7. */
     STUCK;
 
+    private static final String LATE = "-late";
+    private static final Pattern LATE_PASSES = Pattern.compile(LATE + "([0-9]{1,10})-");
     private static final Pattern NUMBER = Pattern.compile("-(?:passed|renewal)([0-9]{1,9})-");
 
     private final String word = name().toLowerCase(Locale.ROOT);
@@ -55,6 +57,17 @@ public enum Decision {
                         + number
                         + markOf(reason)
                         + steps.stream().map(step -> "-" + Steps.service(step)).collect(Collectors.joining()));
+    }
+
+    /** The key of a cancellation's note names the passes that it has overtaken, since those may have notes too. */
+    public static CallKey namingLatePasses(CallKey note, int places) {
+        return places == 0 ? note : new CallKey(note.series() + LATE + Integer.toUnsignedString(places), note.tries(), "");
+    }
+
+    /** Whether the text of such a key names the wait in this place. */
+    public static boolean namesLatePass(String noteKey, int place) {
+        Matcher places = LATE_PASSES.matcher(noteKey);
+        return places.find() && (Long.parseLong(places.group(1)) >>> place & 1) != 0;
     }
 
     /** Whether the text of a note's key names the step. */

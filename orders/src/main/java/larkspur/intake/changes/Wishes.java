@@ -1,5 +1,6 @@
 package larkspur.intake.changes;
 
+import larkspur.intake.waits.Passes;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -77,7 +78,8 @@ public final class Wishes {
                         .setNumber(order.state().version)
                         .setMayBeBooked(mayBeBooked(order.state()))
                         .addAllSteps(wish.steps())
-                        .setReason(wish.reason()));
+                        .setReason(wish.reason())
+                        .setLatePasses(Passes.overtaken(order)));
     }
 
     /** The request is asked again when the order changes, for as long as it may wait. */

@@ -1,5 +1,7 @@
 package larkspur.intake.waits;
 
+import larkspur.platform.Feature;
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -147,7 +149,7 @@ public final class Passes {
 
     public static void noted(StoredOrder order, int place) {
         Wait wait = order.state().waits.getWaits(place);
-        if (wait.getAwaitsNote()) {
+        if (wait.getAwaitsNote() && !isOvertaken(order)) {
 
             order.change(state -> {
                 state.waits = state.waits.toBuilder()
@@ -157,6 +159,21 @@ public final class Passes {
             });
             Waits.proceed(order);
         }
+    }
+
+    /** A bit for the place of each pass that will never take effect, since the order is to be cancelled. */
+    public static int overtaken(StoredOrder order) {
+        List<Wait> waits = order.state().waits.getWaitsList();
+        return IntStream.range(0, isOvertaken(order) ? waits.size() : 0)
+                .filter(place -> waits.get(place).getAwaitsNote())
+                .map(place -> 1 << place)
+                .sum();
+    }
+
+    /** The notes of a pass and of a cancellation don't show which was answered first, so the cancellation wins once it has been accepted. */
+    private static boolean isOvertaken(StoredOrder order) {
+        return order.state().wishes(Decision.CANCELLED)
+                && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion());
     }
 
     private static Optional<Wait> named(String name, List<Wait> waits) {

@@ -58,7 +58,6 @@ class WrongAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A recovery can't tell that the pass came too late", withExceptions = KnownFailure.class)
     void aWaitWhosePassWasRefusedReadsClosedAfterEachRecovery() {
         List<String> states = Shop.outcome(SMALL, Plant.NONE, shop -> {
             SeenOrder order = WaitsTest.place(shop, "confirm", Duration.ofDays(30), "cancel");
@@ -85,7 +84,7 @@ class WrongAfterARestoreTest {
             return shown;
         });
 
-        KnownFailure.of(() -> assertThat(states).containsExactly("closed", "closed"));
+        assertThat(states).containsExactly("closed", "closed");
     }
 
     /** The order may go on waiting, or be parked until an operator replays it. */
