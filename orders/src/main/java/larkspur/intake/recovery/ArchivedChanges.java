@@ -57,6 +57,6 @@ public final class ArchivedChanges {
                 return !lacking[0];
             });
         }
-        return lacking[0];
+        return lacking[0] || UndecidedOrders.awaitFile(tx, lookup.getFrom(), lookup.getTo());
     }
 }

@@ -1,5 +1,6 @@
 package larkspur.intake.recovery;
 
+import larkspur.intake.v1.RecoveryNote.PostponedCall;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,7 +128,41 @@ public final class OrderRecovery implements RecoveryRules {
     @Override
     public void take(Transaction tx, ListedCall call) {
         // A provider's list is no authority on what can be an order.
-        OrderRef.parse(call.customer(), call.reference()).ifPresent(order -> take(tx, order, call));
+        OrderRef.parse(call.customer(), call.reference()).ifPresent(order -> {
+            try {
+                take(tx, order, call);
+            } catch (FileAbsent _) {
+                postpone(tx, order, call);
+            }
+        });
+    }
+
+    /** The shard opens without the order's file. It withholds the order, and any new one with its key, until the call has been taken. */
+    private static void postpone(Transaction tx, OrderRef order, ListedCall call) {
+        PostponedCall postponed = PostponedCall.newBuilder()
+                .setOperation(call.operation())
+                .setAmount(call.amount())
+                .setCurrency(call.currency())
+                .setClientKeyDigest(call.clientKeyDigest())
+                .setMemo(Spread.in(call.memo()).map(Spread::bytes).orElse(ByteString.EMPTY))
+                .build();
+        UndecidedOrders.take(
+                tx,
+                order,
+                note -> note.getPostponedCallsList().contains(postponed)
+                        ? note
+                        : note.addPostponedCalls(postponed).setMayLackChanges(true));
+        if (!keyIn(call).isEmpty()) {
+            UndecidedOrders.setUnchecked(tx, order, keyIn(call));
+        }
+    }
+
+    /** The digest of the order's idempotency key, or empty if the call doesn't name that. */
+    private static ByteString keyIn(ListedCall call) {
+        String digest = call.clientKeyDigest();
+        return digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit)
+                ? ByteString.fromHex(digest)
+                : ByteString.EMPTY;
     }
 
     @Override
@@ -167,9 +202,8 @@ public final class OrderRecovery implements RecoveryRules {
         if (isUndo || Operation.REFUND.word().equals(call.operation())) {
             takeForLostChanges(tx, order);
         }
-        String digest = call.clientKeyDigest();
-        boolean hasKey = digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit);
-        ByteString key = hasKey ? ByteString.fromHex(digest) : ByteString.EMPTY;
+        ByteString key = keyIn(call);
+        boolean hasKey = !key.isEmpty();
         if (!isStored(tx, order) && mayBeArchived(tx, order)) {
             if (forward || hasKey) {
                 ListedOrders.askArchive(tx, order, call, key);
@@ -249,6 +283,20 @@ public final class OrderRecovery implements RecoveryRules {
         if (note == null) {
             return;
         }
+        for (PostponedCall call : note.getPostponedCallsList()) {
+            take(
+                    tx,
+                    order,
+                    new ListedCall(
+                            order.id(),
+                            order.customer(),
+                            call.getOperation(),
+                            call.getAmount(),
+                            call.getCurrency(),
+                            call.getClientKeyDigest(),
+                            call.getMemo()));
+        }
+        UndecidedOrders.take(tx, order, RecoveryNote.Builder::clearPostponedCalls);
         if (!note.getUncheckedKey().isEmpty()) {
             claimKey(tx, order, note.getUncheckedKey());
             UndecidedOrders.setChecked(tx, order, note.getUncheckedKey());

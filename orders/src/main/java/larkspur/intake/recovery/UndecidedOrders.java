@@ -54,6 +54,18 @@ public final class UndecidedOrders {
                         .anyMatch(order -> holdsUp(tx, new OrderRef(order)));
     }
 
+    /** Whether an order between these keys has yet to be taken in full, since its file was absent. Its archived copy may be out of date. */
+    static boolean awaitFile(Transaction tx, ByteString from, ByteString to) {
+        boolean[] found = {false};
+        if (any(tx)) {
+            tx.scan(Tables.RECOVERY, ORDERS.concat(from), ORDERS.concat(to), (_, note) -> {
+                found[0] = note.getPostponedCallsCount() > 0;
+                return !found[0];
+            });
+        }
+        return found[0];
+    }
+
     public static boolean has(Transaction tx, OrderRef order) {
         return any(tx) && find(tx, order) != null;
     }

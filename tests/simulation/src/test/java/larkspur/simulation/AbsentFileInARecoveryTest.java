@@ -23,11 +23,10 @@ class AbsentFileInARecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The recovery fails until it has that order's file", withExceptions = KnownFailure.class)
     void aNewOrderIsTakenThoughASealedOrderWasRefundedAfterTheBackup() {
         int status = answerToANewOrder(true);
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo(202));
+        assertThat(status).isEqualTo(202);
     }
 
     private static int answerToANewOrder(boolean refunded) {
