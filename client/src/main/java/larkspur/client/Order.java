@@ -127,8 +127,8 @@ public record Order(
     /** A line for which the warehouse lacked units, with those that it had. */
     public record ShortLine(int line, int available) {}
 
-    /** Something that happened to the order. */
-    public record Entry(Step step, String outcome, Instant at) {}
+    /** Something that happened to the order. Its time is null if a restore has lost that. */
+    public record Entry(Step step, String outcome, @Nullable Instant at) {}
 
     /** What has gone back to the card. Pending refunds are not in it. */
     public long amountRefunded() {

@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import larkspur.intake.orders.HistoryEntries;
 import static larkspur.events.JsonBuffer.fragment;
 import static larkspur.intake.orders.HistoryEntries.outcomeOf;
 import static larkspur.intake.orders.HistoryEntries.stepOf;
@@ -350,7 +351,7 @@ final class OrderJson {
         for (int i = 0; i < order.getHistoryCount(); i++) {
             long entry = order.getHistory(i);
             json.beforeEntry(i).raw(ENTRIES.get(stepOf(entry)).of(outcomeOf(entry)));
-            times.write(json, order.getAcceptedAt() + timeOf(entry));
+            times.write(json, HistoryEntries.wallMillisOf(entry, order.getAcceptedAt()));
             json.raw('}');
         }
         json.raw(END_OF_ORDER);

@@ -44,7 +44,7 @@ export function message(order, readAtMs, stale = false) {
 
 export function timeline(order, describe = outcome) {
   const entry = (text, at) =>
-    html`<li><span>${text}</span><time class="quiet small" datetime=${at}>${moment(at)}</time></li>`;
+    html`<li><span>${text}</span>${at ? html`<time class="quiet small" datetime=${at}>${moment(at)}</time>` : ""}</li>`;
   return html`<ol class="timeline" aria-label="History">
     ${entry("Order placed", order.accepted_at)}${order.history.map((each) => entry(describe(each), each.at))}
   </ol>`;

@@ -39,7 +39,9 @@ record Fates(RunClock clock, BiConsumer<OpenOrder, SeenOrder> onFinal, Consumer<
         if (!OrderJson.isFinal(seen)) {
             return false;
         }
-        meter.settled(Math.min(seen.getFinalMicros() - order.getSkewMicros(), clock.micros()), seen.getStatus());
+        // A restore may have lost the time of the ending.
+        long finalMicros = seen.getFinalMicros() == 0 ? clock.micros() : seen.getFinalMicros() - order.getSkewMicros();
+        meter.settled(Math.min(finalMicros, clock.micros()), seen.getStatus());
         onFinal.accept(order.build(), seen);
         return true;
     }

@@ -69,7 +69,7 @@ final class Overhead {
                 || ThreadLocalRandom.current().nextDouble() >= share) {
             return;
         }
-        if (!room.tryAcquire()) {
+        if (seen.getFinalMicros() == 0 || !room.tryAcquire()) {
             meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
             return;
         }

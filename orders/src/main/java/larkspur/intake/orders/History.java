@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import static larkspur.intake.orders.HistoryEntries.UNKNOWN_TIME;
 import static larkspur.intake.orders.HistoryEntries.outcomeOf;
 import static larkspur.intake.orders.HistoryEntries.stepOf;
 import static larkspur.intake.orders.HistoryEntries.timeOf;
@@ -30,10 +31,9 @@ public final class History {
         while (index < history.length && stepOf(history[index]) <= step.getNumber()) {
             index++;
         }
+        boolean isOvertaken = index < history.length && at != UNKNOWN_TIME;
         order.history = with(
-                history,
-                index,
-                entry(step, outcome, index < history.length ? timeOf(history[index]) : notBeforeLast(history, at)));
+                history, index, entry(step, outcome, isOvertaken ? timeOf(history[index]) : notBeforeLast(history, at)));
     }
 
     /** Adds the successes that a later step's outcome implies, if their own news has not come. */
@@ -92,7 +92,12 @@ public final class History {
     }
 
     private static long notBeforeLast(long[] history, long at) {
-        return history.length == 0 ? at : Math.max(at, timeOf(history[history.length - 1]));
+        for (int index = history.length - 1; index >= 0; index--) {
+            if (timeOf(history[index]) != UNKNOWN_TIME) {
+                return Math.max(at, timeOf(history[index]));
+            }
+        }
+        return at;
     }
 
     private static long entry(Step step, Outcome outcome, long at) {

@@ -15,6 +15,9 @@ public final class HistoryEntries {
     private static final int TOP_BYTE_SHIFT = Long.SIZE - Byte.SIZE;
     private static final long LATEST_TIME = (1L << (TOP_BYTE_SHIFT - STEP_BITS - OUTCOME_BITS)) - 1;
 
+    /** In place of a time, for what a recovery has read from the providers' records. From cluster version 7. */
+    public static final long UNKNOWN_TIME = LATEST_TIME;
+
     private HistoryEntries() {}
 
     public static long entry(Step step, int outcome, long at) {
@@ -26,6 +29,11 @@ public final class HistoryEntries {
 
     public static long timeOf(long entry) {
         return (entry >>> (STEP_BITS + OUTCOME_BITS)) & LATEST_TIME;
+    }
+
+    /** Milliseconds since 1970, or 0 if the time is not known. */
+    public static long wallMillisOf(long entry, long acceptedAt) {
+        return timeOf(entry) == UNKNOWN_TIME ? 0 : acceptedAt + timeOf(entry);
     }
 
     /** The step's number. */

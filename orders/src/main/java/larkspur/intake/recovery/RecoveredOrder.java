@@ -189,7 +189,7 @@ final class RecoveredOrder {
         if (ending instanceof Fact.SoldOut || ending instanceof Fact.OutOfStock) {
             StockChecks.noteShortLines(order, ledger.shortLines());
         }
-        order.apply(ending);
+        order.applyUndated(ending);
     }
 
     /** The furthest that any history can have shown. Each effect counts, even one that has been undone, since its answer may have come. */
@@ -203,10 +203,10 @@ final class RecoveredOrder {
     /** Takes the open order through the steps that it has missed. */
     private void reach(Step step) {
         if (step != Step.PAYMENT && !stored.free && !History.has(order.state(), Outcome.AUTHORIZED)) {
-            order.apply(new Fact.Authorized(holdExpiresAt(), order.state().paymentReference));
+            order.applyUndated(new Fact.Authorized(holdExpiresAt(), order.state().paymentReference));
         }
         if (step == Step.SHIPPING && !History.has(order.state(), Outcome.RESERVED)) {
-            order.apply(new Fact.Reserved());
+            order.applyUndated(new Fact.Reserved());
         }
         order.apply(new Fact.Reached(step));
     }
@@ -214,13 +214,13 @@ final class RecoveredOrder {
     private void recoverCapture() {
         if (stored.free || ledger.isPaid() || stored.charge == Charge.CHARGED) {
             dropLettersAndWish();
-            order.apply(new Fact.Captured());
+            order.applyUndated(new Fact.Captured());
         } else if (stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED)) {
             dropLettersAndWish();
-            order.apply(new Fact.CaptureFailed());
-            order.apply(new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
+            order.applyUndated(new Fact.CaptureFailed());
+            order.applyUndated(new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
         } else if (hasCaptureFailed() && ledger.openCall().isEmpty()) {
-            order.apply(new Fact.CaptureFailed());
+            order.applyUndated(new Fact.CaptureFailed());
             DeadLetters.removeIf(order, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
             parkCapture(Reason.PROVIDER_REFUSED, Holds.LAPSED);
         } else {
@@ -258,7 +258,7 @@ final class RecoveredOrder {
     private void recoverDispatch() {
         boolean givenUp = ledger.dismissedSteps().contains(Step.SHIPPING);
         if (givenUp && !History.has(order.state(), Step.SHIPPING, Outcome.DISMISSED)) {
-            order.apply(new Fact.Dismissed(List.of(Step.SHIPPING)));
+            order.applyUndated(new Fact.Dismissed(List.of(Step.SHIPPING)));
         }
         // The order was booked before it was confirmed, so the warehouse's adapter has lost any booking that it doesn't
         // show.
@@ -303,7 +303,7 @@ final class RecoveredOrder {
         if (released || !ended.trouble.dismissed()) {
             findHold(released);
         }
-        order.apply(new Fact.Dismissed(lost));
+        order.applyUndated(new Fact.Dismissed(lost));
     }
 
     private void awaitCancellation() {
@@ -377,7 +377,7 @@ final class RecoveredOrder {
         DeadLetters.file(order, due, reason, Restored.ERROR, true);
         order.change(state -> state.reason = reason);
         if (due == Step.PAYMENT && clean && ledger.holdsMade() > 0) {
-            order.apply(new Fact.HoldReleased());
+            order.applyUndated(new Fact.HoldReleased());
         }
         order.apply(new Fact.Parked(due, reason, clean));
         if (due == Step.PAYMENT && !clean) {
@@ -388,7 +388,7 @@ final class RecoveredOrder {
 
     private void findHold(boolean released) {
         if (released && stored.hold != Hold.NONE && ledger.holdsMade() > 0) {
-            order.apply(new Fact.HoldReleased());
+            order.applyUndated(new Fact.HoldReleased());
         }
         boolean live = ledger.standing(Effect.HOLD).isPresent()
                 && !(order.knowsProviderTime() && Holds.hasExpired(holdExpiresAt(), order.providerMillis()));

@@ -42,7 +42,7 @@ final class Bookings {
                 && news.deferredMillis(order.tx().elapsedMillis()) < PATIENCE.toMillis()) {
             awaitTime(order, news);
         } else if (Replays.mayRenew(order) && isTooOld(order, expiresAt)) {
-            OrderSaga.advance(order, REACHED);
+            reach(order);
             Replays.renew(order, List.of(), List.of(news.setAside()));
         } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
             OrderSaga.advance(order, new Fact.Confirmed(booked.trackingNumber(), booked.awaitsDispatch()));
@@ -58,8 +58,14 @@ final class Bookings {
                 : Holds.hasExpired(Holds.latestDeadline(expiresAt), order.providerMillis());
     }
 
-    private static void awaitTime(StoredOrder order, Message news) {
+    /** The confirmation comes later, so the history gets the booking's time now. The tracking number is shown only with the confirmation. */
+    private static void reach(StoredOrder order) {
         OrderSaga.advance(order, REACHED);
+        Waits.showBooking(order, "", order::apply);
+    }
+
+    private static void awaitTime(StoredOrder order, Message news) {
+        reach(order);
         Attempts.stopBlaming(order, Step.SHIPPING);
         order.tx().defer(news);
     }
@@ -69,7 +75,7 @@ final class Bookings {
         order.tx().park(news);
         order.change(state -> state.holdExpiresAt = expiresAt);
         DeadLetters.file(order, Step.DONE, Reason.HOLD_EXPIRED, Holds.EXPIRED, false);
-        OrderSaga.advance(order, REACHED);
+        reach(order);
         OrderSaga.advance(order, new Fact.Stuck(Reason.HOLD_EXPIRED));
     }
 }

@@ -115,7 +115,7 @@ public final class OrderSearches {
         long acceptedAt = StoredOrder.acceptedAt(new OrderRef(key), order.stampAheadMillis);
         return Stream.of(
                         Stream.of(acceptedAt),
-                        Arrays.stream(order.history).mapToObj(entry -> acceptedAt + HistoryEntries.timeOf(entry)),
+                        Arrays.stream(order.history).mapToObj(entry -> HistoryEntries.wallMillisOf(entry, acceptedAt)),
                         order.refunds.stream()
                                 .flatMap(refund -> Stream.of(refund.getRequestedAt(), refund.getSettledAt())),
                         order.shipments.stream().map(Shipment::getAddedAt),

@@ -211,7 +211,7 @@ public final class PaymentWaits {
                 order.state().waits.getPayment().toBuilder().clearAsking().clearWoken();
         payment.getWaitBuilder()
                 .setState(how)
-                .setEnd(Pass.newBuilder().setAt(order.tx().wallMillis()).setBy(by));
+                .setEnd(Pass.newBuilder().setAt(order.movedAt()).setBy(by));
         show(order, payment);
         Tables.AWAITED_SHOPPERS.delete(order.tx(), order.ref().key());
     }

@@ -109,7 +109,7 @@ public final class RecoveredWaits {
                 .setBooking(lostBooking)
                 .setPaymentToken(
                         held && gate == Step.PAYMENT ? order.state().waits.getPaymentToken() : "");
-        booking.ifPresent(booked -> Waits.showBooking(order, booked.getReceipt()));
+        booking.ifPresent(booked -> Waits.showBooking(order, booked.getReceipt(), order::applyUndated));
         booking.map(booked -> new ShipmentBooked(booked.getReceipt(), 0, ledger.bookingAwaitedDispatch()))
                 .map(event -> new Message(order.subject(), order.state().replays.count(), event))
                 .ifPresent(event -> list.setBooking(event.setAside().toByteString()));

@@ -80,7 +80,7 @@ public final class Waits {
             return false;
         }
         order.apply(new Fact.Reached(Step.SHIPPING));
-        showBooking(order, booked.trackingNumber());
+        showBooking(order, booked.trackingNumber(), order::apply);
         order.change(state -> {
             state.waits = state.waits.toBuilder()
                     .setBooking(news.setAside().toByteString())
@@ -91,9 +91,10 @@ public final class Waits {
         return true;
     }
 
-    static void showBooking(StoredOrder order, String trackingNumber) {
+    /** For a booking whose order can't be confirmed yet. */
+    public static void showBooking(StoredOrder order, String trackingNumber, Consumer<Fact> apply) {
         if (Feature.EARLY_BOOKINGS.isOnAt(order.tx().clusterVersion())) {
-            order.apply(new Fact.Booked(trackingNumber));
+            apply.accept(new Fact.Booked(trackingNumber));
         }
     }
 
@@ -166,7 +167,7 @@ public final class Waits {
             String by = wait.getAwaitsNote() ? "" : wait.getEnd().getBy();
             wait.setState(Wait.State.CLOSED)
                     .setAwaitsNote(false)
-                    .setEnd(Pass.newBuilder().setAt(order.tx().wallMillis()).setBy(by));
+                    .setEnd(Pass.newBuilder().setAt(order.movedAt()).setBy(by));
         });
         changeList(
                 order,

@@ -25,13 +25,16 @@ function describeAction(order, { verb, subject }) {
 }
 
 export function fullTimeline(order) {
-  const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
+  const since = ({ at }) =>
+    at ? `+${number((Date.parse(at) - Date.parse(order.accepted_at)) / 1000)} s` : "at an unknown time";
   const asked = (order.actions ?? []).map((action) => ({
     at: action.at,
     words: html`${describeAction(order, action)} <span class="quiet small">by ${author(action.by)}</span>`,
   }));
-  const outcomes = order.history.map((entry) => ({
+  const outcomes = order.history.map((entry, index) => ({
     at: entry.at,
+    // One whose time a restore has lost stays before the next that has a time.
+    place: order.history.slice(index).find(({ at }) => at)?.at,
     words: html`${label(entry.outcome)} <span class="quiet small">${entry.step}, ${since(entry)}</span>`,
   }));
   const settled = order.refunds
@@ -44,6 +47,7 @@ export function fullTimeline(order) {
     .filter((wait) => wait.by === "timeout")
     .map((wait) => ({ at: wait.ended_at, words: `The wait ${wait.name} ran out of time` }));
   // A request comes before its outcome of the same millisecond.
-  const history = [...asked, ...timedOut, ...outcomes, ...settled].sort((a, b) => Date.parse(a.at) - Date.parse(b.at));
+  const timeOf = (entry) => Date.parse(entry.at ?? entry.place) || Number.MAX_SAFE_INTEGER;
+  const history = [...asked, ...timedOut, ...outcomes, ...settled].sort((a, b) => timeOf(a) - timeOf(b));
   return timeline({ ...order, history }, (entry) => entry.words);
 }

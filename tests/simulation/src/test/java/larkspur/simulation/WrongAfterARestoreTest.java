@@ -19,7 +19,6 @@ class WrongAfterARestoreTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
     @Test
-    @ExpectedToFail(value = "A recovery dates a capture by its own time", withExceptions = KnownFailure.class)
     void aCaptureIsNotExportedAgainForTheTimeOfItsRecovery() {
         List<String> capturedAt = new ArrayList<>();
         Shop.run(SMALL, Plant.NONE, shop -> {
@@ -38,7 +37,7 @@ class WrongAfterARestoreTest {
 
         // A capture that shows no time at all is not wrong.
         Instant soonAfter = Instant.parse(capturedAt.getFirst()).plusSeconds(5);
-        KnownFailure.of(() -> assertThat(capturedAt).map(Instant::parse).allMatch(soonAfter::isAfter));
+        assertThat(capturedAt).map(Instant::parse).allMatch(soonAfter::isAfter);
     }
 
     @Test

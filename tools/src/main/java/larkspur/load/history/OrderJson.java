@@ -321,11 +321,11 @@ public final class OrderJson {
             while (nextField(in)) {
                 switch (in.currentName()) {
                     case "outcome" -> outcome = text(in);
-                    case "at" -> at = text(in);
+                    case "at" -> at = in.currentToken() == JsonToken.VALUE_NULL ? "" : text(in);
                     default -> in.skipChildren();
                 }
             }
-            if (FINAL_OUTCOMES.contains(outcome)) {
+            if (FINAL_OUTCOMES.contains(outcome) && !at.isEmpty()) {
                 micros = Math.max(micros, micros(in, at));
             }
         }
