@@ -31,10 +31,14 @@ public final class ResumeKeys {
 
     /** Whether a resume has found this challenge failed, or still open when the shopper's time was up. Nothing else rejects its order. */
     public static boolean showFailureOf(String order, Verdict challenge, List<Verdict> calls) {
+        return resumesOf(order, challenge, calls).stream().anyMatch(Result.DECLINED::isIn)
+                || showTimeoutOf(order, challenge, calls);
+    }
+
+    public static boolean showTimeoutOf(String order, Verdict challenge, List<Verdict> calls) {
         return resumesOf(order, challenge, calls).stream()
-                .anyMatch(resume -> Result.DECLINED.isIn(resume)
-                        || (Result.ACTION_REQUIRED.isIn(resume)
-                                && resume.getKey().contains(LAST + "-")));
+                .anyMatch(resume ->
+                        Result.ACTION_REQUIRED.isIn(resume) && resume.getKey().contains(LAST + "-"));
     }
 
     private static Verdict outcomeOf(String order, Verdict asked, List<Verdict> calls) {

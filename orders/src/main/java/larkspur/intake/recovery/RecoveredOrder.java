@@ -1,5 +1,6 @@
 package larkspur.intake.recovery;
 
+import larkspur.intake.waits.RecoveredCheckouts;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
@@ -122,12 +123,13 @@ final class RecoveredOrder {
         });
 
         Cards.recover(order, ledger.calls());
+        RecoveredCheckouts.reset(order);
         if (!stored.isFinal()) {
             RecoveredWaits.takePasses(order, ledger);
         }
         Ruling.endingOf(stored, ledger)
                 .filter(ending -> ending.status() != stored.status)
-                .ifPresent(this::end);
+                .ifPresent(this::endUnlessShopperMayGoOn);
         boolean toCancel = !order.state().isFinal()
                 && !(Ruling.canGoOn(
                                 stored, PackedBasket.hasLines(order.subject().body()), note, ledger)
@@ -177,6 +179,15 @@ final class RecoveredOrder {
                         ? latest.getReceipt()
                         : stored.hasBeenAuthorized() || stored.isFinal() ? stored.paymentReference : "")
                 .orElse(stored.paymentReference);
+    }
+
+    private void endUnlessShopperMayGoOn(Fact.Ending ending) {
+        if (ending instanceof Fact.Declined(String reference, String code)
+                && RecoveredCheckouts.mayGetAnotherCard(order, ledger)) {
+            RecoveredCheckouts.awaitCardAfterReplay(order, ledger, reference, code);
+        } else {
+            end(ending);
+        }
     }
 
     private void end(Fact.Ending ending) {

@@ -1,5 +1,6 @@
 package larkspur.intake.saga;
 
+import larkspur.intake.waits.PaymentWaits;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -80,6 +81,9 @@ public final class Replays {
             if (letter.getStep() == Step.PAYMENT) {
                 OrderSaga.advance(order, new Fact.CaptureResumed());
             }
+        }
+        if (stuck && PaymentWaits.reopen(order)) {
+            letters.remove(Step.PAYMENT);
         }
         own.forEach(order.tx()::redeliver);
         Refunds.replay(order);

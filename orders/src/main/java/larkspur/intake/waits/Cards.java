@@ -112,7 +112,7 @@ public final class Cards {
         }
     }
 
-    private static String nameOf(PaymentWait.CardOrBuilder card) {
+    static String nameOf(PaymentWait.CardOrBuilder card) {
         return Integer.toUnsignedString(card.getTokenHash());
     }
 

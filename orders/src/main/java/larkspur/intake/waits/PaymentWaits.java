@@ -79,12 +79,7 @@ public final class PaymentWaits {
         Cards.tried(order);
         Checkout checkout = isAtPayment(order.state()) ? checkoutOf(order) : null;
         if (checkout != null && triesLeft(order, checkout) > 0) {
-            open(
-                    order,
-                    Wait.newBuilder()
-                            .setNeeds(Wait.Need.PAYMENT_TOKEN)
-                            .setPaymentReference(decline.reference())
-                            .setDeclineCode(decline.code()));
+            open(order, forAnotherCard(decline.reference(), decline.code()));
             change(order, payment -> payment.clearAsking().clearWoken());
 
             return;
@@ -94,6 +89,30 @@ public final class PaymentWaits {
             change(order, PaymentWait.Builder::clearAsking);
         }
         OrderSaga.advance(order, new Fact.Declined(decline.reference(), decline.code()));
+    }
+
+    static Wait.Builder forAnotherCard(String reference, String declineCode) {
+        return Wait.newBuilder()
+                .setNeeds(Wait.Need.PAYMENT_TOKEN)
+                .setPaymentReference(reference)
+                .setDeclineCode(declineCode);
+    }
+
+    /** Opens the wait that {@link RecoveredCheckouts} has left for a replay, and returns whether there was one. Payment then stays parked. */
+    public static boolean reopen(StoredOrder order) {
+        PaymentWait payment = order.state().waits.getPayment();
+        if (payment.hasAfterReplay()) {
+            forgetReplay(order);
+            open(order, payment.getAfterReplay().toBuilder());
+        }
+        return payment.hasAfterReplay();
+    }
+
+    static void forgetReplay(StoredOrder order) {
+        if (order.state().waits.getPayment().hasAfterReplay()) {
+            change(order, PaymentWait.Builder::clearAfterReplay);
+            Tables.AWAITED_SHOPPERS.delete(order.tx(), order.ref().key());
+        }
     }
 
     /** A hint that the payment has an outcome. It may come before payment's own word that it waits. */
@@ -140,6 +159,12 @@ public final class PaymentWaits {
         OrderState state = order.state();
         if (state.awaitsShopper() && (state.step != Step.PAYMENT || state.status == Status.STUCK)) {
             end(order, state.hasBeenAuthorized() ? Wait.State.PASSED : Wait.State.CLOSED, "");
+        }
+        if (state.isFinal()) {
+            forgetReplay(order);
+        } else if (state.waits.getPayment().hasAfterReplay()) {
+            // A replay and a timeout would end the order without a call, so the next recovery must find it here.
+            Tables.AWAITED_SHOPPERS.put(order.tx(), order.ref().key(), Empty.getDefaultInstance());
         }
         Cards.follow(order);
     }

@@ -405,7 +405,7 @@ class CheckoutTest {
         assertThat(shop.read(order).getCharge()).isEqualTo("charged");
     }
 
-    private static List<String> tokensTried(Shop shop) {
+    static List<String> tokensTried(Shop shop) {
         return shop.world.providers.calls().stream()
                 .filter(call -> call.getOperation().equals("authorize") && call.getStatus() == 200)
                 .map(Call::getPaymentToken)

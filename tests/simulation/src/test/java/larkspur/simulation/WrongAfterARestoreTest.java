@@ -1,5 +1,8 @@
 package larkspur.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -88,7 +91,6 @@ class WrongAfterARestoreTest {
 
     /** The order may go on waiting, or be parked until an operator replays it. */
     @Test
-    @ExpectedToFail(value = "A recovery ends the wait for another card", withExceptions = KnownFailure.class)
     void anOrderWhoseShopperHasATryAndTimeLeftIsNotRejected() {
         String status = Shop.outcome(SMALL, Plant.NONE, shop -> {
             Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
@@ -108,7 +110,70 @@ class WrongAfterARestoreTest {
             return shown;
         });
 
-        KnownFailure.of(() -> assertThat(status).isIn("pending", "stuck"));
+        assertThat(status).isIn("pending", "stuck");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tok_decline, false", "tok_decline, true", "tok_challenge_fail, false", "tok_challenge_fail, true"})
+    void itsReplayAsksTheShopperForAnotherCard(String card, boolean copyLacksDecline) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = CheckoutTest.checkOut(shop, card, 2, Duration.ofMinutes(15));
+            Backups.Copy early = shop.world.backups.take();
+            shop.heal();
+            shop.idle(40);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+            shop.world.recoveries.leaveParked();
+            shop.restore(copyLacksDecline ? early : shop.world.backups.take());
+
+            shop.intervene("replay", order);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+            assertThat(shop.decide(CheckoutTest.givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(CheckoutTest.tokensTried(shop)).containsExactly(card, "tok_new");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderWhoseWaitForACardHasTimedOutStaysRejected(boolean copyIsOfParkedOrder) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_decline", 2, Duration.ofMinutes(2));
+            shop.world.recoveries.leaveParked();
+            if (copyIsOfParkedOrder) {
+                shop.restore(shop.world.backups.take());
+                assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            }
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            if (copyIsOfParkedOrder) {
+                shop.intervene("replay", order);
+            }
+            shop.idle(125);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+        });
+    }
+
+    @Test
+    void anOrderThatOneRecoveryHasRejectedWithoutItsBasketStaysRejected() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            Backups.Copy without = shop.world.backups.take();
+            shop.awaitNodes();
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_decline", 2, Duration.ofMinutes(15));
+            Backups.Copy with = shop.world.backups.take();
+
+            for (Backups.Copy copy : List.of(without, with)) {
+                shop.restore(copy);
+                assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            }
+        });
     }
 
     /** Payment's clock and the nodes' steady clocks both show that the other two have stepped. */
