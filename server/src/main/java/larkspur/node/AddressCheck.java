@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import java.util.function.Predicate;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,12 +91,12 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
             return;
         }
         String region = provider.label() + "-r" + number;
-        collectProof(region, proof -> {
-            if (proof.isEmpty()) {
+        collectProofs(region, AddressCheck::hasFence, proofs -> {
+            if (proofs.isEmpty()) {
                 then.accept(new Unproven("no leader of a shard has named its fence at " + region));
                 return;
             }
-            compare(provider, present.get(number), next.get(number), proof.get(), finding -> {
+            compare(provider, present.get(number), next.get(number), proofs.getLast(), finding -> {
                 if (finding instanceof SameAdapters) {
                     goOn.run();
                 } else {
@@ -105,8 +106,12 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
         });
     }
 
-    /** Calls back with the first proof that has a fence. If there is none, it waits for every node, and takes one that has no fence. */
-    private void collectProof(String region, Consumer<Optional<RegionProof>> then) {
+    private static boolean hasFence(RegionProof proof) {
+        return !proof.getFence().isEmpty();
+    }
+
+    /** Calls back once a proof has come that suffices, which is then the last, or once every node has been heard or given up. */
+    private void collectProofs(String region, Predicate<RegionProof> suffices, Consumer<List<RegionProof>> then) {
         Set<Integer> awaited = new TreeSet<>(clusterMap.seats().stream()
                 .map(NodeRecord::getNode)
                 .filter(node -> !clusterMap.hasLeft(node))
@@ -122,22 +127,21 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
                         .filter(proof -> proof.getRegion().equals(region))
                         .forEach(proofs::add);
                 if (awaited.isEmpty()
-                        || (!proofs.isEmpty() && !proofs.getLast().getFence().isEmpty())) {
+                        || (!proofs.isEmpty() && suffices.test(proofs.getLast()))) {
                     awaited.clear();
-                    then.accept(proofs.isEmpty() ? Optional.empty() : Optional.of(proofs.getLast()));
+                    then.accept(proofs);
                 }
             });
         }
     }
 
-    /** The present address is asked first, so that the same adapter can only have heard more. It may be down for good. */
+    /** What has been heard is collected first, so that the same adapter can only have heard more. */
     private void compare(ProviderKind provider, URI present, URI next, RegionProof proof, Consumer<Finding> then) {
-        ask(
+        collectHeard(
                 provider,
                 present,
                 proof,
-                TIMEOUT_AT_PRESENT_ADDRESS,
-                before -> ask(
+                heard -> ask(
                         provider,
                         next,
                         proof,
@@ -146,13 +150,29 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
                                 switch (answer) {
                                     case Witness.Failed(String error) ->
                                         new Unproven(next + " gives no list of fences: " + error);
-                                    case Witness.Fences found ->
-                                        judge(
-                                                next,
-                                                proof,
-                                                before instanceof Witness.Fences heard ? heard.fences() : List.of(),
-                                                found);
+                                    case Witness.Fences found -> judge(next, proof, heard, found);
                                 })));
+    }
+
+    /** The present address may be down for good. The shards' leaders then say which of their calls it has answered. */
+    private void collectHeard(ProviderKind provider, URI present, RegionProof proof, Consumer<List<CallerFence>> then) {
+        ask(provider, present, proof, TIMEOUT_AT_PRESENT_ADDRESS, answer -> {
+            if (answer instanceof Witness.Fences heard) {
+                then.accept(heard.fences());
+            } else {
+                collectProofs(proof.getRegion(), _ -> false, proofs -> then.accept(answeredIn(proofs)));
+            }
+        });
+    }
+
+    private static List<CallerFence> answeredIn(List<RegionProof> proofs) {
+        return proofs.stream()
+                .flatMap(proof -> proof.getAnsweredMap().entrySet().stream())
+                .map(answered -> {
+                    Position position = Position.parse(answered.getValue());
+                    return new CallerFence(answered.getKey(), position.fence(), Optional.of(position), 0);
+                })
+                .toList();
     }
 
     /** Lists the callers of every shard, since any one of them may have been idle since the copy was taken. */
@@ -185,7 +205,7 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
         });
     }
 
-    /** @param before what the present address holds */
+    /** @param before what the present address is known to have heard */
     static Finding judge(URI url, RegionProof proof, List<CallerFence> before, Witness.Fences found) {
         Map<String, CallerFence> byCaller = found.fences().stream()
                 .collect(Collectors.toMap(CallerFence::caller, each -> each, (first, _) -> first));

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.spi.Position;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.Saga;
 import larkspur.engine.fence.GroupFence;
@@ -18,11 +19,11 @@ record FenceReport(Saga saga) {
             GroupId group = new GroupId(replica.getService(), replica.getShard());
             saga.fenceOf(group)
                     .ifPresent(fence -> describe(
-                            fence, replica.setComparing(saga.isComparing(group) || fence.isAboutToServe()), report));
+                            group, fence, replica.setComparing(saga.isComparing(group) || fence.isAboutToServe()), report));
         }
     }
 
-    private static void describe(GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
+    private void describe(GroupId group, GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
         replica.setClosedReason(fence.closedReason())
                 .setWaitsFor(fence.isAboutToServe() ? "" : fence.waitsFor())
                 .setRecovering(fence.state() == GroupFence.State.RECOVERING)
@@ -34,7 +35,12 @@ record FenceReport(Saga saga) {
                     showDown(region.region().provider(), report);
                 }
             }
-            addProof(fence, region, report);
+            NodeReport.RegionProof.Builder proof = addProof(fence, region, report);
+            // A recovery has dealt with whatever the adapter lost before it.
+            saga.answeredPositionOf(group, region.caller())
+                    .filter(position -> Position.parse(position).fence().timeline()
+                            == fence.fence().timeline())
+                    .ifPresent(position -> proof.putAnswered(region.caller(), position));
             if (region.hasLostFence()) {
                 replica.addLostFences(region.region().name());
             }
@@ -42,7 +48,7 @@ record FenceReport(Saga saga) {
     }
 
     /** One group speaks for the node at each region, and one that has a fence there goes first. */
-    private static void addProof(GroupFence group, RegionFence region, NodeReport.Builder report) {
+    private static NodeReport.RegionProof.Builder addProof(GroupFence group, RegionFence region, NodeReport.Builder report) {
         String name = region.region().name();
         NodeReport.RegionProof.Builder proof = report.getRegionProofsBuilderList().stream()
                 .filter(each -> each.getRegion().equals(name))
@@ -54,6 +60,7 @@ record FenceReport(Saga saga) {
                     .setAdapter(group.adapters().getOrDefault(name, ""))
                     .setFence(region.lastTaken().map(Fence::text).orElse(""));
         }
+        return proof;
     }
 
     private static void showDown(String provider, NodeReport.Builder report) {

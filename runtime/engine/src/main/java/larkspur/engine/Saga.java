@@ -1,5 +1,6 @@
 package larkspur.engine;
 
+import java.util.Comparator;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -185,6 +186,16 @@ public final class Saga {
     /** The fence of a group that this node leads. */
     public Optional<GroupFence> fenceOf(GroupId group) {
         return led(group).map(GroupRuntime::fence);
+    }
+
+    /** The highest position at which a call under one of the names of a group that this node leads has got a verdict. */
+    public Optional<String> answeredPositionOf(GroupId group, String caller) {
+        return led(group).stream()
+                .flatMap(runtime -> runtime.services().stream())
+                .filter(ServiceRuntime::hasProvider)
+                .map(service -> service.dispatcher().answeredPosition(caller))
+                .filter(position -> !position.isEmpty())
+                .max(Comparator.naturalOrder());
     }
 
     /** See {@link larkspur.engine.messaging.SiblingGroups#isComparing}. */

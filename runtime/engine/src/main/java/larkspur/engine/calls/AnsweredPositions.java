@@ -61,6 +61,11 @@ final class AnsweredPositions {
         }
     }
 
+    /** It is "" if no call of that caller is known to have got a verdict. */
+    String latestOf(String caller) {
+        return of(caller).position;
+    }
+
     private Latest of(String caller) {
         Latest latest = byCaller.get(caller);
         if (latest == null) {
