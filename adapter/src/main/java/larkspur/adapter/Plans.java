@@ -30,6 +30,11 @@ public record Plans(Database database) {
         CallTable.listLost(tx, calls);
     }
 
+    /** Has every later recovery look the order up, since its provider has a refund that the database lacks. */
+    public static void listLostRefund(Database.Transaction tx, String order) {
+        ReturnedRefunds.add(tx, order, null, ReturnedRefunds.LOST);
+    }
+
     /** The order's calls that have a verdict or are in doubt. */
     public List<Attempt> attemptsOf(String order) {
         return new KeyTable(database).attemptsOf(order);

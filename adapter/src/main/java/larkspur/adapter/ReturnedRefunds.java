@@ -11,6 +11,9 @@ final class ReturnedRefunds {
     /** Even with the longest names, a page fits into what a node reads of one answer. */
     private static final int MOST_PAGE_ROWS = 100;
 
+    /** In place of a refund's id, it only has a recovery look the order up. */
+    static final String LOST = "lost";
+
     private record Listed(String cursor, Map<String, String> fields) {}
 
     private final Backend backend;
@@ -51,19 +54,23 @@ final class ReturnedRefunds {
                 MOST_PAGE_ROWS);
     }
 
-    /** The lock makes rows commit in the order of their ids, so that no cursor skips one. */
     private void add(String order, @Nullable String customer, String refund) {
         database.transact(tx -> {
-            tx.run("LOCK returned_refunds IN EXCLUSIVE MODE");
-            tx.run(
-                    "INSERT INTO returned_refunds (order_id, customer, refund)"
-                            + " SELECT ?, customer, ? FROM coalesce((SELECT customer FROM calls WHERE order_id = ? LIMIT 1), ?::text) customer"
-                            + " WHERE customer IS NOT NULL ON CONFLICT DO NOTHING",
-                    order,
-                    refund,
-                    order,
-                    customer);
+            add(tx, order, customer, refund);
             return refund;
         });
+    }
+
+    /** The lock makes rows commit in the order of their ids, so that no cursor skips one. */
+    static void add(Database.Transaction tx, String order, @Nullable String customer, String refund) {
+        tx.run("LOCK returned_refunds IN EXCLUSIVE MODE");
+        tx.run(
+                "INSERT INTO returned_refunds (order_id, customer, refund)"
+                        + " SELECT ?, customer, ? FROM coalesce((SELECT customer FROM calls WHERE order_id = ? LIMIT 1), ?::text) customer"
+                        + " WHERE customer IS NOT NULL ON CONFLICT DO NOTHING",
+                order,
+                refund,
+                order,
+                customer);
     }
 }

@@ -173,6 +173,9 @@ public final class FakeAccount {
                             .toList(),
                     given);
         }
+        if (step.equals("refunds") && !given.containsKey("payment_intent")) {
+            return page(refunds.reversed(), given);
+        }
         if (step.equals("card")) {
             return json(
                     200,

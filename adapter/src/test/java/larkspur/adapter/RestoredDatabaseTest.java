@@ -1,5 +1,6 @@
 package larkspur.adapter;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static larkspur.adapter.FakeAccount.GOOD_CARD;
 import static larkspur.adapter.TestAdapter.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -383,6 +384,31 @@ class RestoredDatabaseTest extends StripeFixture {
                                 position)
                         .status())
                 .isEqualTo(412);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderIsNamedToARecoveryOnlyIfItsRefundIsLost(boolean lost) {
+        String fence = "00000000-00000001-5be1c0de93f27a10";
+        String digest = "0123456789abcdef".repeat(2);
+        authorize();
+        capture();
+        adapter.post("fence", "none", "'caller':'shard','fence':'" + fence + "','replaces':[''],'up_to':''");
+        dump();
+        String refund = "'refund':'ref_%s','amount':300,'currency':'USD'".formatted(digest);
+        String position = fence + "-00000002-00000000000004d2";
+        assertThat(adapter.post(ORDER, "refund", "ref" + digest + "-300", refund, "Caller", "shard", "Position", position)
+                        .summary())
+                .isEqualTo("refunded");
+        if (lost) {
+            restore();
+        }
+
+        assertThat(adapter.get("calls?caller=shard").status()).isEqualTo(200);
+
+        assertThat(adapter.get("returned-refunds").body().findValuesAsString("order"))
+                .isEqualTo(lost ? List.of(ORDER) : List.of());
+        assertThat(lookUp().findValuesAsString("result")).contains("refunded");
     }
 
     @Test

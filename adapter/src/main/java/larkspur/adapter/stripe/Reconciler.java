@@ -113,8 +113,8 @@ record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans pl
     /** The nodes read a refund's id and amount from its key. They ask again about one that has no verdict, as about any that a call names. */
     private Optional<Attempt> lostRefund(String order, PaymentIntent intent, Refund refund) {
         String id = Metadata.get(refund.getMetadata(), Metadata.REFUND).orElse("");
-        String name = id.replace("_", "");
-        if (!REFUND_ID.matcher(id).matches() || refund.getAmount() == null || plans.hasKeyWith(order, name)) {
+        String name = nameInKeys(refund).orElse(null);
+        if (name == null || refund.getAmount() == null || plans.hasKeyWith(order, name)) {
             return Optional.empty();
         }
         return Optional.of(new Attempt(
@@ -122,6 +122,13 @@ record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans pl
                 Operation.REFUND,
                 Optional.of(RefundAction.planOfMade(intent.getId(), id, refund.getAmount())),
                 RefundAction.outcomeOf(refund)));
+    }
+
+    /** How the keys of a refund's calls spell its id. It is empty unless the nodes have asked for that refund. */
+    static Optional<String> nameInKeys(Refund refund) {
+        return Metadata.get(refund.getMetadata(), Metadata.REFUND)
+                .filter(REFUND_ID.asMatchPredicate())
+                .map(id -> id.replace("_", ""));
     }
 
     /** The note of an amendment may be lost too, and the amount then tells the nodes the order's total. */

@@ -35,6 +35,7 @@ public final class StripeBackend implements Backend {
     private final RefundList refunds;
     private final Reconciler reconciler;
     private final FailedRefunds failedRefunds;
+    private final LostRefunds lostRefunds;
 
     /** Needs a JVM with -Dsun.net.http.retryPost=false. The JDK would otherwise resend a POST in silence, and a 429 could hide an earlier try. */
     public StripeBackend(URI api, String secretKey, Plans plans) {
@@ -47,13 +48,14 @@ public final class StripeBackend implements Backend {
                 .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
                 .setReadTimeout(READ_TIMEOUT_MILLIS));
         database = plans.database();
-        database.define(ListMarks.SCHEMA + IntentCopy.SCHEMA);
+        database.define(ListMarks.SCHEMA + IntentCopy.SCHEMA + LostRefunds.SCHEMA);
         Account account = new Account(stripe.v1().paymentIntents(), plans, secretKey);
         intents = new Intents(stripe.v1().paymentIntents(), account);
         copy = new IntentCopy(stripe.v1().paymentIntents(), account, database);
         refunds = new RefundList(stripe.v1().refunds(), intents);
         reconciler = new Reconciler(intents, copy, refunds, plans);
         failedRefunds = new FailedRefunds(stripe.v1().events(), account, copy, new ListMarks(database));
+        lostRefunds = new LostRefunds(stripe.v1().refunds(), copy, database);
     }
 
     @Override
@@ -85,12 +87,14 @@ public final class StripeBackend implements Backend {
 
     @Override
     public void listLostCalls() throws ProviderFailure {
-        copy.catchUp();
+        lostRefunds.catchUp();
     }
 
     @Override
     public void findReturnedRefunds(Returns found) throws ProviderFailure {
         failedRefunds.find(found);
+        // Otherwise a recovery would have to read all refunds since the one before.
+        lostRefunds.catchUp();
     }
 
     /** Returns once the database has the account's intents. Calls would read them too, but a first start may have many to read before any comes. */

@@ -1,5 +1,10 @@
 package larkspur.simulation;
 
+import larkspur.transport.HttpResponse;
+import larkspur.transport.HttpClient;
+import larkspur.platform.Loop;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,22 +130,26 @@ class DisagreeingAdapterTest {
     @Test
     void aRefundThatBothHaveLostIsFoundBeforeTheNext() {
         unjudged(shop -> {
-            SeenOrder order = loseARefundOfHalf(shop);
+            SeenOrder order = loseARefundOfHalf(shop, _ -> {});
 
             assertThat(shop.refund(order, "second", 1500).getProblem()).isEqualTo("refund_too_large");
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No list names a finished order whose calls the adapter has lost",
-            withExceptions = KnownFailure.class)
-    void aRefundThatBothHaveLostShowsAtOnce() {
-        unjudged(shop -> {
-            SeenOrder found = shop.read(loseARefundOfHalf(shop));
-
-            KnownFailure.of(() -> assertThat(found.getRefundsCount()).isOne());
+    void aRefundThatBothHaveLostShowsAtOnceIfTheAdapterNamesItsOrder() {
+        List<String> named = new ArrayList<>();
+        SeenOrder found = BeyondARestoreTest.outcome(SMALL, listingAsReturned(named), shop -> {
+            Consumer<SeenOrder> name = order -> named.add(
+                    "{'order':'%s','customer':'%s','refund':'lost'}".formatted(order.getId(), order.getCustomer()));
+            SeenOrder order = loseARefundOfHalf(shop, name);
+            SeenOrder atOnce = shop.read(order);
+            shop.idle(65);
+            assertThat(shop.read(order).getRefundsList()).isEqualTo(atOnce.getRefundsList());
+            return atOnce;
         });
+
+        assertThat(found.getAmountRefunded()).isEqualTo(1000);
     }
 
     @Test
@@ -277,13 +286,32 @@ class DisagreeingAdapterTest {
         });
     }
 
-    private static SeenOrder loseARefundOfHalf(Shop shop) {
+    private static Plant listingAsReturned(List<String> entries) {
+        return new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, then) -> {
+                    if (request.path().equals("/v1/returned-refunds")) {
+                        String page = "{'refunds':%s,'cursor':'end'}"
+                                .formatted(request.query().endsWith("end") ? List.of() : entries);
+                        byte[] json = page.replace('\'', '"').getBytes(UTF_8);
+                        loop.execute(() -> then.accept(HttpResponse.of(200, "application/json", json)));
+                    } else {
+                        client.send(request, timeout, then);
+                    }
+                };
+            }
+        };
+    }
+
+    private static SeenOrder loseARefundOfHalf(Shop shop, Consumer<SeenOrder> beforeRestore) {
         SeenOrder order = waiting(shop);
         shop.awaitRest();
         Backups.Copy copy = shop.world.backups.take();
         shop.awaitNodes();
         shop.refund(order, "first", 1000);
         shop.awaitRest();
+        beforeRestore.accept(order);
         shop.world.backups.restore(copy, () -> lose(shop, PAYMENT));
         shop.awaitRecovery();
         return order;
