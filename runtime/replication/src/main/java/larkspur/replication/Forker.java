@@ -1,5 +1,8 @@
 package larkspur.replication;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * afterwards, so a replica that finds it there as it starts copies nothing, and fetches the child's rows as any new replica does.
  */
 final class Forker {
+    private static final Logger LOG = LoggerFactory.getLogger(Forker.class);
+
     /** The node's other replicas. */
     interface Siblings {
         /** Whether the map has the group, and its replica here does not wait for the fork. */
@@ -47,6 +52,11 @@ final class Forker {
     private final Set<GroupId> committedChildren = new HashSet<>();
     /** The parents of the children that are being opened, and that were born before those replicas started. */
     private final Map<GroupId, Replica> openingLate = new HashMap<>();
+
+    /** The entry of the fork of each child that was opened without its parent. */
+    private final Map<GroupId, Position> leftBehind = new HashMap<>();
+
+    private final Set<GroupId> inspected = new HashSet<>();
 
     Forker(Host host, Siblings siblings) {
         this.host = host;
@@ -104,7 +114,35 @@ final class Forker {
 
     /** See {@link Stores#hasForkCommitted}. */
     boolean hasCommitted(GroupId child) {
-        return committedChildren.contains(child);
+        Position entry = leftBehind.get(child);
+        return committedChildren.contains(child) || (entry != null && siblings.committedIndex(child) > entry.index());
+    }
+
+    /** Opens a child from its own rows, which name its fork. Only release 0.6.0 moves a parent away before the map has its child. */
+    void openLeftBehind(GroupId child) {
+        if (!inspected.add(child)) {
+            return;
+        }
+        StoreFolder folder = new StoreFolder(host.machine.disk(), host.machine.engine(), child.toString());
+        siblings.reserve(child);
+        host.rowsWorker.call(() -> forkIn(folder), found -> {
+            found.filter(fork -> fork.getShard() == child.shard() && !siblings.isPlaced(child))
+                    .ifPresent(fork -> {
+                        LOG.warn("Opening {}, which was split off here and is not in the cluster's map", child);
+                        leftBehind.put(child, Positions.read(fork.getPosition()));
+                        Membership members = fork.getMembers();
+                        Assignment asBorn = new Assignment(members.getVotersList(), members.getPlan(), members, false, true);
+                        siblings.open(new Group(child, asBorn, host.machine.node()), false);
+                    });
+            siblings.release(child);
+        });
+    }
+
+    private static Optional<Fork> forkIn(StoreFolder folder) {
+        Rows rows = folder.recover(true);
+        Optional<Fork> fork = Optional.ofNullable(ForkRow.inCheckpointOf(rows));
+        rows.database().close();
+        return fork;
     }
 
     /** The group may have committed an entry. A parent that waits for that holds its shard's requests up, so it must not wait for a pulse. */

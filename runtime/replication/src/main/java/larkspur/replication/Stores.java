@@ -35,6 +35,9 @@ public interface Stores {
     /** Call it before a forked group is placed. If the parent's replica here has yet to reach the fork, the child's is then made from that. */
     void expectFork(GroupId parent, GroupId child);
 
+    /** Opens a forked group that is not placed, if the node has its rows and no longer has its parent. Call it again from time to time. */
+    void openIfLeftBehind(GroupId parent, GroupId child);
+
     /** Whether a forked group that is not placed yet is known to have its rows on a majority. Its parent shows that again after a restart. */
     boolean hasForkCommitted(GroupId child);
 

@@ -181,6 +181,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public void openIfLeftBehind(GroupId parent, GroupId child) {
+        real.openIfLeftBehind(parent, child);
+    }
+
+    @Override
     public boolean hasForkCommitted(GroupId child) {
         return real.hasForkCommitted(child);
     }

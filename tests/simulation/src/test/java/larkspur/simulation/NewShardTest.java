@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.replication.Assignment;
 import static larkspur.simulation.BackupTest.assertWhole;
 import static larkspur.simulation.BackupTest.restore;
 import static larkspur.simulation.BackupTest.turnOn;
@@ -62,6 +63,41 @@ class NewShardTest {
     @ValueSource(longs = {512_000_000_000L, 512_000_000_004L, 514_000_000_000L})
     void stormsThatStrikeAtForksKeepEveryPromise(long seed) {
         SeedsTest.assertPassed(Run.of(seed));
+    }
+
+    @Test
+    void aShardThatWasLeftBehindIsFoundOnceItsNodesRunAgain() {
+        Unreported unreported = new Unreported();
+        var _ = BeyondARestoreTest.outcome(plan(6, 1), unreported, shop -> {
+            Fleet fleet = shop.world.fleet;
+            List<Exchange> sold = shop.place(20);
+            shop.awaitRest();
+            List<Integer> nodes = nodesOf(shop, 0);
+            splitOffUnreported(shop);
+            Assignment asBorn = new Assignment(
+                    nodes, 0, fleet.newestMap().groupPlacement(group(0)).getRecorded(), false, true);
+            // The parent then takes its child for placed, and moves away as under release 0.6.0.
+            nodes.forEach(node -> fleet.cluster()
+                    .stores(node)
+                    .place(group(1), asBorn, _ -> {
+                        throw new AssertionError("The child is open already");
+                    }));
+            nodes.forEach(node -> shop.world.caretaker.wish(node, Caretaker.Wish.DRAINED));
+            shop.world.simulation.runUntil(
+                    () -> nodes.stream().noneMatch(node -> fleet.cluster().stores(node).holds(group(0))), MINUTE);
+            shop.idle(5);
+            nodes.forEach(fleet.cluster()::kill);
+            unreported.on = false;
+            shop.idle(5);
+            assertThat(fleet.newestMap().shardMap().count()).isEqualTo(1);
+
+            nodes.forEach(fleet::startIfDead);
+
+            shop.world.simulation.runUntil(() -> fleet.newestMap().shardMap().count() == 2, MINUTE);
+            shop.idle(30);
+            assertWhole(shop, sold);
+            return true;
+        });
     }
 
     @Test
