@@ -1,6 +1,5 @@
 package larkspur.adapter;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static larkspur.adapter.FakeAccount.GOOD_CARD;
 import static larkspur.adapter.TestAdapter.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The database goes back to a dump under a running adapter, which keeps its connections and is told nothing. */
@@ -397,7 +397,15 @@ class RestoredDatabaseTest extends StripeFixture {
         dump();
         String refund = "'refund':'ref_%s','amount':300,'currency':'USD'".formatted(digest);
         String position = fence + "-00000002-00000000000004d2";
-        assertThat(adapter.post(ORDER, "refund", "ref" + digest + "-300", refund, "Caller", "shard", "Position", position)
+        assertThat(adapter.post(
+                                ORDER,
+                                "refund",
+                                "ref" + digest + "-300",
+                                refund,
+                                "Caller",
+                                "shard",
+                                "Position",
+                                position)
                         .summary())
                 .isEqualTo("refunded");
         if (lost) {

@@ -61,7 +61,9 @@ public enum Decision {
 
     /** The key of a cancellation's note names the passes that it has overtaken, since those may have notes too. */
     public static CallKey namingLatePasses(CallKey note, int places) {
-        return places == 0 ? note : new CallKey(note.series() + LATE + Integer.toUnsignedString(places), note.tries(), "");
+        return places == 0
+                ? note
+                : new CallKey(note.series() + LATE + Integer.toUnsignedString(places), note.tries(), "");
     }
 
     /** Whether the text of such a key names the wait in this place. */

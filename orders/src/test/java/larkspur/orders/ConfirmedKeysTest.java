@@ -26,7 +26,10 @@ class ConfirmedKeysTest {
 
     @Test
     void theDeclineOfAFirstAuthorizationDoesNot() {
-        assertThat(declineOfTheNextCall(bench.place("key")).wasCaptureAsked()).isFalse();
+        Order order = bench.place("key");
+        bench.deliverAll();
+
+        assertThat(declineOfTheNextCall(order).wasCaptureAsked()).isFalse();
     }
 
     private Ledger declineOfTheNextCall(Order order) {

@@ -1,10 +1,8 @@
 package larkspur.api;
 
-import larkspur.intake.orders.HistoryEntries;
 import static larkspur.events.JsonBuffer.fragment;
 import static larkspur.intake.orders.HistoryEntries.outcomeOf;
 import static larkspur.intake.orders.HistoryEntries.stepOf;
-import static larkspur.intake.orders.HistoryEntries.timeOf;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -23,6 +21,7 @@ import larkspur.events.v1.WaitTerms;
 import larkspur.intake.changes.OwedRefunds;
 import larkspur.intake.changes.Refunds;
 import larkspur.intake.orders.Baskets;
+import larkspur.intake.orders.HistoryEntries;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;

@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import java.util.function.Predicate;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.api.v1.NodeReport.RegionProof;
@@ -126,8 +126,7 @@ record AddressCheck(ProviderConnector connector, ClusterMap clusterMap, Reports 
                         .flatMap(given -> given.getRegionProofsList().stream())
                         .filter(proof -> proof.getRegion().equals(region))
                         .forEach(proofs::add);
-                if (awaited.isEmpty()
-                        || (!proofs.isEmpty() && suffices.test(proofs.getLast()))) {
+                if (awaited.isEmpty() || (!proofs.isEmpty() && suffices.test(proofs.getLast()))) {
                     awaited.clear();
                     then.accept(proofs);
                 }

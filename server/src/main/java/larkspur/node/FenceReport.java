@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.spi.Position;
 import larkspur.api.v1.NodeReport;
 import larkspur.engine.Saga;
 import larkspur.engine.fence.GroupFence;
@@ -8,6 +7,7 @@ import larkspur.engine.fence.RegionFence;
 import larkspur.engine.gate.Gate;
 import larkspur.replication.GroupId;
 import larkspur.spi.Fence;
+import larkspur.spi.Position;
 
 /** Adds to a node's report what the groups that it leads know of their fences. */
 record FenceReport(Saga saga) {
@@ -19,11 +19,15 @@ record FenceReport(Saga saga) {
             GroupId group = new GroupId(replica.getService(), replica.getShard());
             saga.fenceOf(group)
                     .ifPresent(fence -> describe(
-                            group, fence, replica.setComparing(saga.isComparing(group) || fence.isAboutToServe()), report));
+                            group,
+                            fence,
+                            replica.setComparing(saga.isComparing(group) || fence.isAboutToServe()),
+                            report));
         }
     }
 
-    private void describe(GroupId group, GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
+    private void describe(
+            GroupId group, GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
         replica.setClosedReason(fence.closedReason())
                 .setWaitsFor(fence.isAboutToServe() ? "" : fence.waitsFor())
                 .setRecovering(fence.state() == GroupFence.State.RECOVERING)
@@ -48,7 +52,8 @@ record FenceReport(Saga saga) {
     }
 
     /** One group speaks for the node at each region, and one that has a fence there goes first. */
-    private static NodeReport.RegionProof.Builder addProof(GroupFence group, RegionFence region, NodeReport.Builder report) {
+    private static NodeReport.RegionProof.Builder addProof(
+            GroupFence group, RegionFence region, NodeReport.Builder report) {
         String name = region.region().name();
         NodeReport.RegionProof.Builder proof = report.getRegionProofsBuilderList().stream()
                 .filter(each -> each.getRegion().equals(name))

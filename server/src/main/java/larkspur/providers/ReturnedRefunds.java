@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import larkspur.engine.fence.Witness.ReversalsAnswer;
-import larkspur.engine.fence.Witness.Failed;
 import static larkspur.providers.AnswerReader.required;
 
 import java.time.Duration;
@@ -14,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import larkspur.engine.fence.Witness.Failed;
 import larkspur.engine.fence.Witness.Reversals;
+import larkspur.engine.fence.Witness.ReversalsAnswer;
 import larkspur.events.JsonScanner;
 import larkspur.events.v1.Refund;
 import larkspur.intake.recovery.Withholding;
@@ -124,7 +124,8 @@ public final class ReturnedRefunds {
         return switch (response.status()) {
             case 200 ->
                 new AnswerReader()
-                        .<ReversalsAnswer>read(response.body(), ReturnedRefunds::pageIn, error -> new Failed(PATH + ": " + error));
+                        .<ReversalsAnswer>read(
+                                response.body(), ReturnedRefunds::pageIn, error -> new Failed(PATH + ": " + error));
             case 404, 405 -> Reversals.NONE;
             default -> new Failed(HttpProvider.describe(PATH, response));
         };

@@ -1,6 +1,5 @@
 package larkspur.intake.changes;
 
-import larkspur.intake.waits.Passes;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,6 +21,7 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
+import larkspur.intake.waits.Passes;
 
 /**
  * Carries a decision out in two steps, so that no restore can forget one that anybody was told of. It is first committed as a wish,

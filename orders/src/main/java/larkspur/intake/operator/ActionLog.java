@@ -1,6 +1,5 @@
 package larkspur.intake.operator;
 
-import larkspur.spi.RecoveryRow;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
 import larkspur.spi.Bytes;
+import larkspur.spi.RecoveryRow;
 import larkspur.spi.Transaction;
 
 /** The latest things that operators did in a shard, each committed with its effect. It also keeps the jobs that have left the job book, since another shard may still be running them. */
@@ -59,7 +59,12 @@ public final class ActionLog {
 
     /** Only a shard that needed the recovery records it. */
     public static void recordRecovery(Transaction tx) {
-        record(tx, Action.newBuilder().setVerb(Verb.RECOVER).setTimeline(tx.timeline()).setBy(RecoveryRow.read(tx).getAsked().getBy()));
+        record(
+                tx,
+                Action.newBuilder()
+                        .setVerb(Verb.RECOVER)
+                        .setTimeline(tx.timeline())
+                        .setBy(RecoveryRow.read(tx).getAsked().getBy()));
     }
 
     /** Keeps a job for as long as the action that displaces it. */

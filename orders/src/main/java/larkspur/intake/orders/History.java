@@ -33,7 +33,9 @@ public final class History {
         }
         boolean isOvertaken = index < history.length && at != UNKNOWN_TIME;
         order.history = with(
-                history, index, entry(step, outcome, isOvertaken ? timeOf(history[index]) : notBeforeLast(history, at)));
+                history,
+                index,
+                entry(step, outcome, isOvertaken ? timeOf(history[index]) : notBeforeLast(history, at)));
     }
 
     /** Adds the successes that a later step's outcome implies, if their own news has not come. */

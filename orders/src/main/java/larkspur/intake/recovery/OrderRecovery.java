@@ -1,6 +1,5 @@
 package larkspur.intake.recovery;
 
-import larkspur.intake.v1.RecoveryNote.PostponedCall;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +48,7 @@ import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.ListedOrder;
 import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.RecoveryNote.PostponedCall;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.PaymentWaits;

@@ -1,6 +1,5 @@
 package larkspur.intake.recovery;
 
-import larkspur.intake.waits.RecoveredCheckouts;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
@@ -42,6 +41,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
 import larkspur.intake.waits.Cards;
+import larkspur.intake.waits.RecoveredCheckouts;
 import larkspur.intake.waits.RecoveredWaits;
 import larkspur.intake.waits.Waits;
 import larkspur.platform.Feature;
@@ -229,7 +229,8 @@ final class RecoveredOrder {
         } else if (stored.trouble.dismissed() || ledger.hasNote(Decision.DISMISSED)) {
             dropLettersAndWish();
             order.applyUndated(new Fact.CaptureFailed());
-            order.applyUndated(new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
+            order.applyUndated(
+                    new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
         } else if (hasCaptureFailed() && ledger.openCall().isEmpty()) {
             order.applyUndated(new Fact.CaptureFailed());
             DeadLetters.removeIf(order, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);

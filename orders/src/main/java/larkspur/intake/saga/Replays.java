@@ -1,6 +1,5 @@
 package larkspur.intake.saga;
 
-import larkspur.intake.waits.PaymentWaits;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +31,7 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.PaymentWaits;
 import larkspur.spi.Bytes;
 import larkspur.spi.v1.Envelope;
 

@@ -1,11 +1,10 @@
 package larkspur.intake.waits;
 
-import larkspur.platform.Feature;
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import larkspur.events.Decision;
 import larkspur.events.Gates;
 import larkspur.events.PackedBasket;
@@ -33,7 +32,6 @@ import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
 import larkspur.intake.waits.AmendingPass.Match;
 import larkspur.platform.Feature;
-import larkspur.spi.Transaction;
 
 /** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
 public final class Passes {

@@ -1,13 +1,11 @@
 package larkspur.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import larkspur.replication.v1.Fork;
 import larkspur.replication.v1.Membership;
@@ -16,6 +14,8 @@ import larkspur.storage.Position;
 import larkspur.storage.Rows;
 import larkspur.storage.StoreFolder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes this node's replica of a group that another has {@linkplain Store#fork forked}, from links to the parent's files.
@@ -131,7 +131,8 @@ final class Forker {
                         LOG.warn("Opening {}, which was split off here and is not in the cluster's map", child);
                         leftBehind.put(child, Positions.read(fork.getPosition()));
                         Membership members = fork.getMembers();
-                        Assignment asBorn = new Assignment(members.getVotersList(), members.getPlan(), members, false, true);
+                        Assignment asBorn =
+                                new Assignment(members.getVotersList(), members.getPlan(), members, false, true);
                         siblings.open(new Group(child, asBorn, host.machine.node()), false);
                     });
             siblings.release(child);

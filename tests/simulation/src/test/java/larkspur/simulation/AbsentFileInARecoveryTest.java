@@ -9,9 +9,7 @@ import larkspur.backup.Restore;
 import larkspur.client.IdempotencyKeys;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore opens before its sealed files are back, and the providers know of a later change to a sealed order. */
 class AbsentFileInARecoveryTest {

@@ -1,28 +1,26 @@
 package larkspur.simulation;
 
-import larkspur.transport.HttpResponse;
-import larkspur.transport.HttpClient;
-import larkspur.platform.Loop;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.load.v1.AskedAmendment;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
-import larkspur.testkit.KnownFailure;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;

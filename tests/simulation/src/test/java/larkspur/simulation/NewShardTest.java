@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.replication.Assignment;
 import static larkspur.simulation.BackupTest.assertWhole;
 import static larkspur.simulation.BackupTest.restore;
 import static larkspur.simulation.BackupTest.turnOn;
@@ -25,6 +24,7 @@ import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.ShardMap;
+import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.Tap;
@@ -77,14 +77,14 @@ class NewShardTest {
             Assignment asBorn = new Assignment(
                     nodes, 0, fleet.newestMap().groupPlacement(group(0)).getRecorded(), false, true);
             // The parent then takes its child for placed, and moves away as under release 0.6.0.
-            nodes.forEach(node -> fleet.cluster()
-                    .stores(node)
-                    .place(group(1), asBorn, _ -> {
-                        throw new AssertionError("The child is open already");
-                    }));
+            nodes.forEach(node -> fleet.cluster().stores(node).place(group(1), asBorn, _ -> {
+                throw new AssertionError("The child is open already");
+            }));
             nodes.forEach(node -> shop.world.caretaker.wish(node, Caretaker.Wish.DRAINED));
             shop.world.simulation.runUntil(
-                    () -> nodes.stream().noneMatch(node -> fleet.cluster().stores(node).holds(group(0))), MINUTE);
+                    () -> nodes.stream()
+                            .noneMatch(node -> fleet.cluster().stores(node).holds(group(0))),
+                    MINUTE);
             shop.idle(5);
             nodes.forEach(fleet.cluster()::kill);
             unreported.on = false;

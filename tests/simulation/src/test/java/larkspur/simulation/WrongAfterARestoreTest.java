@@ -1,8 +1,5 @@
 package larkspur.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,9 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What an order shows after a restore agrees with what had happened to it. */
@@ -128,7 +126,8 @@ class WrongAfterARestoreTest {
 
             shop.intervene("replay", order);
             assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
-            assertThat(shop.decide(CheckoutTest.givingCard(order, "a", "tok_new")).getHttpStatus())
+            assertThat(shop.decide(Checkouts.givingCard(order, "a", "tok_new"))
+                            .getHttpStatus())
                     .isEqualTo(202);
             shop.awaitRest();
 

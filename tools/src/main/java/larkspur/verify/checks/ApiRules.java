@@ -144,7 +144,7 @@ final class ApiRules {
 
     private static boolean reasonFits(Sighting sighting) {
         if (sighting.isParkedByRecovery()
- || (sighting.is("cancelled") && sighting.order().getReason().equals("restored"))) {
+                || (sighting.is("cancelled") && sighting.order().getReason().equals("restored"))) {
             return Recoveries.timelineIn(sighting.order()) > 0;
         }
         if (Set.of("duplicate", "wait_timed_out").contains(sighting.order().getReason())) {
