@@ -141,7 +141,7 @@ class CheckoutTest {
             shop.idle(2);
 
             assertThat(summary(shop.read(order)))
-                    .startsWith(inTheCopy ? "stuck restored none closed" : "cancelled  none");
+                    .startsWith(inTheCopy ? "stuck restored none closed" : "cancelled restored none");
             assertThat(shop.executed()).containsExactly("authorize", "void");
             if (inTheCopy) {
                 requireThatAReplayPays(shop, order);
@@ -359,18 +359,23 @@ class CheckoutTest {
     }
 
     @Test
-    void aCardThatARestoreLeavesUntriedIsRefused() {
+    void aCardThatARestoreLeavesUntriedIsRefusedAndCostsNoTry() {
         Shop.run(shop -> {
-            SeenOrder order = checkOut(shop, "tok_decline", 2);
+            SeenOrder order = checkOut(shop, "tok_decline", 2, Duration.ofMinutes(15));
             shop.fail("refuse authorize");
             assertThat(shop.askOnce(givingCard(order, "a", "tok_new")).getHttpStatus())
                     .isEqualTo(503);
 
             restoreWithoutAReplay(shop, shop.world.backups.take());
 
-            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
             assertThat(shop.decide(givingCard(order, "a", "tok_new")).getProblem())
                     .isEqualTo("no_card_needed");
+            shop.intervene("replay", order);
+            assertThat(shop.decide(givingCard(order, "b", "tok_other")).getHttpStatus())
+                    .isEqualTo(202);
+            shop.awaitRest();
+            assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_other");
         });
     }
 

@@ -77,7 +77,7 @@ class NewShardTest {
             Assignment asBorn = new Assignment(
                     nodes, 0, fleet.newestMap().groupPlacement(group(0)).getRecorded(), false, true);
             // The parent then takes its child for placed, and moves away as under release 0.6.0.
-            nodes.forEach(node -> fleet.cluster().stores(node).place(group(1), asBorn, _ -> {
+            fleet.inService().forEach(node -> fleet.cluster().stores(node).place(group(1), asBorn, _ -> {
                 throw new AssertionError("The child is open already");
             }));
             nodes.forEach(node -> shop.world.caretaker.wish(node, Caretaker.Wish.DRAINED));
@@ -86,9 +86,11 @@ class NewShardTest {
                             .noneMatch(node -> fleet.cluster().stores(node).holds(group(0))),
                     MINUTE);
             shop.idle(5);
-            nodes.forEach(fleet.cluster()::kill);
+            List<Integer> all = List.copyOf(fleet.inService());
+            all.forEach(fleet.cluster()::kill);
+            all.stream().filter(node -> !nodes.contains(node)).forEach(fleet::startIfDead);
             unreported.on = false;
-            shop.idle(5);
+            shop.idle(20);
             assertThat(fleet.newestMap().shardMap().count()).isEqualTo(1);
 
             nodes.forEach(fleet::startIfDead);

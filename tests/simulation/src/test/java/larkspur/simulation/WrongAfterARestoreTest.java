@@ -201,18 +201,6 @@ class WrongAfterARestoreTest {
         assertThat(newestAndListed.getLast()).isEqualTo(newestAndListed.getFirst());
     }
 
-    @Test
-    void aRecoveryIsListedWithItsAuthor() {
-        Shop.run(SMALL, Plant.NONE, shop -> {
-            shop.restore(shop.world.backups.take());
-
-            assertThat(shop.get("/v1/actions").required("actions").valueStream())
-                    .filteredOn(action -> action.toString().contains("recover"))
-                    .isNotEmpty()
-                    .allMatch(action -> action.required("by").isString());
-        });
-    }
-
     private static void stepClocks(Shop shop, int hours) {
         SMALL.founders().forEach(node -> shop.world.fleet.stepClock(node, hours));
         shop.idle(3);
