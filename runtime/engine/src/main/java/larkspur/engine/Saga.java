@@ -1,8 +1,8 @@
 package larkspur.engine;
 
-import java.util.Comparator;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -77,9 +77,10 @@ class NewShardTest {
             Assignment asBorn = new Assignment(
                     nodes, 0, fleet.newestMap().groupPlacement(group(0)).getRecorded(), false, true);
             // The parent then takes its child for placed, and moves away as under release 0.6.0.
-            fleet.inService().forEach(node -> fleet.cluster().stores(node).place(group(1), asBorn, _ -> {
-                throw new AssertionError("The child is open already");
-            }));
+            fleet.inService()
+                    .forEach(node -> fleet.cluster().stores(node).place(group(1), asBorn, _ -> {
+                        throw new AssertionError("The child is open already");
+                    }));
             nodes.forEach(node -> shop.world.caretaker.wish(node, Caretaker.Wish.DRAINED));
             shop.world.simulation.runUntil(
                     () -> nodes.stream()

@@ -59,6 +59,23 @@ class ProviderAddressTest {
     }
 
     @Test
+    void anOldCopyIsRefusedThoughThePresentAddressIsDown() {
+        run(shop -> {
+            assertCharges(shop);
+            shop.world.providers.listed(Provider.PAYMENT).forEach(shop.world.providers::giveUp);
+            shop.world.providers.rewriteAnswers(
+                    Provider.PAYMENT, body -> body.replaceAll("\"highest\":\"[^\"]*\"", "\"highest\":null"));
+
+            assertRefused(set(shop, FIRST, SECOND), "its database is an old copy");
+
+            shop.world.providers.rewriteAnswers(Provider.PAYMENT, body -> body);
+            assertThat(set(shop, FIRST, SECOND)).isEqualTo(new Topology.Done());
+            shop.idle(5);
+            assertCharges(shop);
+        });
+    }
+
+    @Test
     void atVersion5TheFenceAloneTellsTheAdapters() {
         run(AbilitiesTest.AT_VERSION_5, shop -> {
             assertRefused(set(shop, SECOND, FIRST), "lacks this cluster's fence at payment-r0");

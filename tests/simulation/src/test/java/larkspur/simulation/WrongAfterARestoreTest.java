@@ -126,8 +126,7 @@ class WrongAfterARestoreTest {
 
             shop.intervene("replay", order);
             assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
-            assertThat(shop.decide(Checkouts.givingCard(order, "a", "tok_new"))
-                            .getHttpStatus())
+            assertThat(shop.decide(Checkouts.givingCard(order, "a", "tok_new")).getHttpStatus())
                     .isEqualTo(202);
             shop.awaitRest();
 
