@@ -31,4 +31,15 @@ The first guess was that an order of which only the restored adapter had heard i
 So each intent now carries its call's caller and position, and the adapter's reading of Stripe's list adds a row for any call that it lacks. Such a row is marked, since it would otherwise hide the loss from the header `Answered`.
 With that alone, the same storm brought declined orders back as `cancelled`, so a lost decline is put back too.
 
-The same can't be done for a refund. All its tries share one idempotency key at Stripe, so they must have the same metadata, and each has another position. A finished order is therefore looked up only before its next refund or shipment.
+## Refunds that no list names
+
+The same can't be done for a refund. All its tries share one idempotency key at Stripe, so they must have the same metadata, and each has another position.
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| Look up every finished order at its first read after such a restore | It works with any adapter. But old orders and their lists would get 503 whenever payment is down, for good, and exports would still lack the refund |
+| Write the position to Stripe with a second request | It doubles each refund's requests, and a crash between the two hides the refund |
+| Find refunds in Stripe's events | Accounts on older versions of the API get no event for most new refunds |
+| **Follow Stripe's list of refunds, and name the order among the returned refunds** | Chosen. Every recovery reads that list and looks its orders up, so no node had to change, and release 0.6.0 does so too. The entry's refund is `lost`, which fails none |
+
+It costs one more reading of each of Stripe's two lists a minute, and one request for every hundred refunds. An order is still looked up before its next refund, for adapters that name none.

@@ -51,4 +51,4 @@ With the fix none of 490 failed: 240 with those faults alone, 120 with a backup 
 
 - A shard that can't split, or whose split the store lacks, holds up all later ones. `shards show` says so.
 - A parent's orders since its fork can be restored only once its child has shipped too. The two share their nodes, so that takes a child that has closed, or a store that refuses it. The backup then counts as behind, and the parent's leader exits with 75.
-- Nodes of release 0.6.0 still fork side by side under a directory's leader of that release, and move a parent away from its child. A child that 0.6.0 has already left behind in that way is not found again.
+- Nodes of release 0.6.0 still fork side by side under a directory's leader of that release, and move a parent away from its child. [Such a child is found again](bugs/bug-drain-leaves-a-new-shard.md) once its old nodes run this release on their folders.

@@ -20,7 +20,15 @@ Every recovery begins by listing the fences of its shard's family. Before the ve
 
 A mark is for good, so the node first asks every node for its release, and marks nothing for a raise that the directory would refuse. It takes the lineage from the shards' callers, because a cluster that 0.5.0 has restored has it nowhere else.
 
-**The limit.** I looked for a mark that stops 0.5.0 and lets 0.6.0 pass, and found none: the two parse and sort fences alike. So a cluster that 0.6.0 has raised to version 6 gets no mark until its raise to 7. Marking it sooner would take `recover` from 0.6.0 while going back to that release is still allowed.
+**The limit.** A cluster that 0.6.0 has raised to version 6 gets no mark until its raise to 7, and 0.5.0 can recover it wrongly meanwhile. A second reader compared the two releases' code, and found that this can't be closed while 0.6.0 may recover:
+
+1. A cluster that only those two releases have run has met no code that can still be changed.
+2. Once this release runs, its nodes can't act in the wrong recovery, which is made by 0.5.0 from a copy of its own data. Only the adapters take part.
+3. An adapter can't tell who asks. Both releases send the same bytes to list fences, to install one and to list calls, and neither names itself.
+4. So the answer would have to stop one and not the other. Whatever 0.5.0 fails to parse in a list of fences, 0.6.0 fails to parse too, since it reads the same fields in the same way and two more.
+5. Of what both parse, they differ in one thing: 0.5.0 takes the mark of a replaced adapter for an incomplete list of regions. That stop advises `--forget-lost-orders`, which overrides it and then overcharges. It would also make 0.6.0 look for an adapter that never was.
+
+What remains is to stop both, which the raise to 7 does. Doing that sooner would take `recover` from 0.6.0 while going back to that release is still promised.
 
 ## It must not carry the recovered orders on
 

@@ -15,3 +15,6 @@ A child also took its parent's stand-in for a place of a real copy as it was adm
 **On real processes.** The drain's script passes unchanged. The join's script demanded that shard 6 had forked, which can't happen now. Without that demand it passes, and still shows the bug on release 0.6.0.
 
 **Cost.** A doubling of 24 shards on three nodes took 6.0 s in place of 4.5 s. With a backup it took as long as before.
+
+**A shard that 0.6.0 has already left behind.** Only a parent's replica opened its child, and that replica was gone. While a split is outstanding, a node that has a folder for the next shard and no replica of its parent now opens it by itself. The child's own rows name its fork and its members.
+It is reported once it has committed, and the map then moves it like any other. Two of its three old nodes must run on their folders. The test is `NewShardTest.aShardThatWasLeftBehindIsFoundOnceItsNodesRunAgain`, and `left_behind_by_0_6_0.py` in `experiments/finds/0.7.0/members` plays it on the real release.

@@ -1,5 +1,5 @@
-// node owed.mjs [sum] [early] [unit] [--control]. Without a name it runs all three. It takes 100 s, since returns are read once a minute.
-import { button, CONTROL, listed, main, noticed, read, refund, says, sell, sendBack, sum, tryAllAgain, visit } from "./rig.mjs";
+// node owed.mjs [first] [sum] [early] [unit] [--control]. Without a name it runs them all. Its retries name their refunds, as the manual now says. It takes 100 s, since returns are read once a minute.
+import { button, call, CONTROL, listed, main, noticed, read, refund, says, sell, sendBack, sum, tryAllAgain, visit } from "./rig.mjs";
 
 const LINES = [
   { sku: "MUG", quantity: 2, unit_price: 1250 },
@@ -15,6 +15,19 @@ async function judge(name, order, due) {
 }
 
 const CASES = {
+  // How the bug first showed: a refund without lines comes back, a clerk pays it again, and a second clerk follows the list.
+  async first() {
+    const order = await sell("first", LINES);
+    const id = await refund(order, { amount: 3998 });
+    sendBack(order, id);
+    await noticed(order, id);
+    await tryAllAgain(await visit(order));
+    const page = await visit(order);
+    console.log("first: the second clerk's page says", await says(page));
+    await tryAllAgain(page);
+    return judge("first", order, 3998);
+  },
+
   // The control names the units in the dialog too.
   async sum() {
     const order = await sell("sum", LINES);
@@ -25,6 +38,7 @@ const CASES = {
     console.log("sum: the page says", await says(page));
     await button(page, "Refund…").click();
     for (const sku of CONTROL ? ["MUG", "TEAPOT"] : []) await page.getByLabel(`Units of ${sku}`).fill("1");
+    await page.getByLabel("This refund pays").selectOption("owed");
     await page.getByLabel("Amount in USD").fill("46.50");
     await button(page, /^Refund order/).click();
     await page.locator("dialog").waitFor({ state: "detached" });
@@ -39,8 +53,11 @@ const CASES = {
     const id = await refund(order, one(0));
     sendBack(order, id);
     if (CONTROL) await noticed(order, id);
-    await refund(order, one(0));
+    const retry = { ...one(0), retry_of: [id] };
+    const first = await call(`/v1/customers/early/orders/${order.id}/refunds`, retry);
+    console.log("early: the retry gets", first.code ?? first.status);
     await noticed(order, id);
+    if (first.code === "not_owed") await refund(order, retry);
     const page = await visit(order);
     console.log("early: after the retry was paid, the page says", await says(page));
     await tryAllAgain(page);

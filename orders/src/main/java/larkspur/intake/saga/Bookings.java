@@ -65,7 +65,7 @@ final class Bookings {
     }
 
     private static void awaitTime(StoredOrder order, Message news) {
-        reach(order);
+        OrderSaga.advance(order, REACHED);
         Attempts.stopBlaming(order, Step.SHIPPING);
         order.tx().defer(news);
     }

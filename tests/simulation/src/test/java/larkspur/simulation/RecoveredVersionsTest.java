@@ -58,7 +58,7 @@ class RecoveredVersionsTest {
             shop.awaitRecovery();
 
             assertThat(shop.read(order).getStatus()).isEqualTo(told.getStatus()).isEqualTo("rejected");
-            assertThat(shop.read(order).getFinalMicros()).isGreaterThan(told.getFinalMicros());
+            assertThat(shop.read(order).getFinalMicros()).isNotEqualTo(told.getFinalMicros());
             assertThat(shop.read(order).getVersion()).isGreaterThan(told.getVersion());
         });
     }

@@ -167,23 +167,25 @@ class WaitsTest {
         });
     }
 
-    @Test
-    void aPassThatHasTakenEffectIsNotRefusedForACancellationBehindIt() {
+    /** The pass's note is answered after half a second, and the cancellation's later still. */
+    @ParameterizedTest
+    @CsvSource({"100, closed, 409", "700, passed, 202"})
+    void aPassAndItsRepeatAreAnsweredAsTheWaitReadsAfterACancellation(long cancelAfterMillis, String state, int status) {
         run(shop -> {
             SeenOrder order = place(shop, "payment", LONG, "cancel");
             shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'void':{'p50':500,'p99':500}}}");
-            shop.fail("refuse unbook");
+            shop.fail("refuse unbook", "refuse authorize");
             List<Exchange> answers = new ArrayList<>();
             shop.world.clients.shop(Clients.passing(order, "gate"), answers::add);
-            shop.world.simulation.runFor(Duration.ofMillis(100));
+            shop.world.simulation.runFor(Duration.ofMillis(cancelAfterMillis));
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.heal();
             shop.idle(1);
 
-            assertThat(state(shop.read(order))).isEqualTo("passed");
-            assertThat(answers).extracting(Exchange::getHttpStatus).containsExactly(202);
-            assertThat(pass(shop, order).getHttpStatus()).isEqualTo(202);
+            assertThat(state(shop.read(order))).isEqualTo(state);
+            assertThat(answers).extracting(Exchange::getHttpStatus).containsExactly(status);
+            assertThat(pass(shop, order).getHttpStatus()).isEqualTo(status);
         });
     }
 

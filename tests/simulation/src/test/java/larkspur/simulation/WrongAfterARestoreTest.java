@@ -1,5 +1,7 @@
 package larkspur.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import larkspur.testkit.KnownFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -85,6 +87,31 @@ class WrongAfterARestoreTest {
         });
 
         assertThat(states).containsExactly("closed", "closed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A rejection has no note that could name the pass", withExceptions = KnownFailure.class)
+    void aWaitWhosePassADeclineHasOvertakenReadsClosedAfterARecovery() {
+        String state = Shop.outcome(SMALL, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            Exchange.Builder request = WaitsTest.waiting(shop, "customer-2", "confirm", Duration.ofDays(30), "cancel");
+            request.getPlaceBuilder().setPaymentToken("tok_decline");
+            SeenOrder order = shop.ask(request).getOrders(0);
+            Backups.Copy beforeThePass = shop.world.backups.take();
+            shop.awaitNodes();
+            shop.fail("lose_reply void", "lose_reply unbook", "refuse lookup");
+            shop.world.clients.shop(Clients.passing(order, "gate"), _ -> {});
+            shop.idle(4);
+            shop.heal();
+            shop.awaitRest();
+            assertThat(WaitsTest.pass(shop, order).getProblem()).isEqualTo("wait_closed");
+
+            shop.restore(beforeThePass);
+            shop.awaitRest();
+            return WaitsTest.state(shop.read(order));
+        });
+
+        KnownFailure.of(() -> assertThat(state).isEqualTo("closed"));
     }
 
     /** The order may go on waiting, or be parked until an operator replays it. */

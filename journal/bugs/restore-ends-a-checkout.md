@@ -1,0 +1,20 @@
+# A recovery rejected an order that waited for another card (B95)
+
+**Found by** a model tester, who read it in the manual's limits.
+
+**Cause.** A wait for a card that times out leaves no trace at the provider. A recovery could not tell it from one that was still open, and a rejected order must not come back. So it rejected both.
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| A note at each timeout | It needs no clock. But every abandoned checkout would cost a call, its rejection would wait for a provider, and adapters and both checkers would meet a new kind of note. Not built |
+| **Go by the wait's end** | No wait times out early, and a later opening ends later. So while the copy's wait has time left, no history has rejected the order |
+
+**Fix.** `RecoveredCheckouts` has that rule. The order is parked and not left waiting, since the lost history may have shown it stuck with another card. Its replay opens the wait again, and sends no card. A card that the provider never saw is dropped and costs no try.
+
+Two traps were found by reading. A copy without the order's basket must reject it, so a second restore from a better copy must not revive it: the rule is off if the providers show a recovery that the data lacks.
+And a parked order can be replayed and time out without any call, so it stays in the table by which a recovery finds waiting shoppers.
+
+**What is left.** The rule compares times of day. It takes the later of the nodes' and payment's, so one wrong clock does no harm. If most clocks go back between a wait's opening and a recovery, by more than the time since its timeout, a rejected order comes back as stuck. It is not charged unless its shopper gives another card.
+An order whose wait the lost history had opened again is rejected at the end of the copy's wait.
+
+**Tests.** In `WrongAfterARestoreTest`: `anOrderWhoseShopperHasATryAndTimeLeftIsNotRejected`, `itsReplayAsksTheShopperForAnotherCard`, and two that require a rejection to stand. `CheckoutTest.aCardThatARestoreLeavesUntriedIsRefusedAndCostsNoTry` replaces a test that demanded the rejection.
