@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import larkspur.intake.orders.HistoryEntries;
-import larkspur.intake.v1.Order;
 import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.spi.v1.Verdict;

@@ -170,7 +170,8 @@ class WaitsTest {
     /** The pass's note is answered after half a second, and the cancellation's later still. */
     @ParameterizedTest
     @CsvSource({"100, closed, 409", "700, passed, 202"})
-    void aPassAndItsRepeatAreAnsweredAsTheWaitReadsAfterACancellation(long cancelAfterMillis, String state, int status) {
+    void aPassAndItsRepeatAreAnsweredAsTheWaitReadsAfterACancellation(
+            long cancelAfterMillis, String state, int status) {
         run(shop -> {
             SeenOrder order = place(shop, "payment", LONG, "cancel");
             shop.world.providers.put(PAYMENT, "settings", "{'latency_ms':{'void':{'p50':500,'p99':500}}}");

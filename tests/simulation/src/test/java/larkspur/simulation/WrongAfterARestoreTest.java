@@ -1,7 +1,5 @@
 package larkspur.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import larkspur.testkit.KnownFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,10 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What an order shows after a restore agrees with what had happened to it. */
