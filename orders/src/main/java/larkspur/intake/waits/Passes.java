@@ -32,6 +32,7 @@ import larkspur.intake.v1.Verb;
 import larkspur.intake.v1.Wait;
 import larkspur.intake.waits.AmendingPass.Match;
 import larkspur.platform.Feature;
+import larkspur.spi.Transaction;
 
 /** Passes a wait in two steps, as other {@linkplain Wishes changes} are made. It takes effect once a provider has a note of it. */
 public final class Passes {

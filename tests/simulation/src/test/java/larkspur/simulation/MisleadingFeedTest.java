@@ -17,12 +17,10 @@ import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Known issues of the feed's ids and of its age. */
+/** The feed's ids and its age mislead nobody. */
 class MisleadingFeedTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 5);
 
