@@ -12,4 +12,4 @@
 
 **Cost.** A note that takes over a second costs a second call. Each pass writes and deletes one more row. It needs cluster version 7. A restore now also parks a waiting order whose note was under way in the backup.
 
-**What is left.** If no provider takes the note, the order says why, but does not become stuck. `HeldUpWaitsTest.anOrderWhoseNoteNoProviderTakesIsStuckAfterItsBudget` is expected to fail.
+**What was left** is in [a later entry](held-up-wait-never-reads-stuck.md).

@@ -181,7 +181,7 @@ class ArchitectureTest {
                 KeyConfirmation KeyFreshness Labels LastFlush LoweredLimit NodeMetrics Opening OwnOptions
                 PaymentClocks PeerReadCheck ProviderAddresses Rehearsal Resealer RollCall SealedFileRestore
                 SettingMarks SettingsWatch ShardProbe ShardRollCall Shipper StoreWorker Sweep SweepBatch WarmUpTraffic
-                ReturnedRefunds""";
+               """;
 
         assertThat(PRODUCT
                         .that(resideInAnyPackage(packages(Stream.of("archive", "backup", "feed", "node", "providers"))))

@@ -22,6 +22,7 @@ import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.ReturnedRefund;
 import larkspur.platform.Loop;
+import larkspur.platform.PeriodicJobs;
 import larkspur.spi.RecoveryRules.Reversal;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -39,6 +40,9 @@ public final class ReturnedRefunds {
     private static final Duration PERIOD = Duration.ofMinutes(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = PERIOD.plus(TIMEOUT).plus(AFTER_A_FAILURE);
+
     /** After this many rounds the list is read from its start again, since a shard or the adapter may have been restored. */
     private static final int ROUNDS_PER_CURSOR = 60;
 
@@ -49,6 +53,7 @@ public final class ReturnedRefunds {
     }
 
     private final Loop loop;
+    private final PeriodicJobs.Job job;
     private final HttpClient region;
     private final BooleanSupplier onDuty;
     private final Shards shards;
@@ -60,18 +65,24 @@ public final class ReturnedRefunds {
     private int rounds;
 
     /** @param onDuty whether this is the node that reads the lists now */
-    public ReturnedRefunds(Loop loop, HttpClient region, BooleanSupplier onDuty, Shards shards) {
+    public ReturnedRefunds(Loop loop, PeriodicJobs jobs, HttpClient region, BooleanSupplier onDuty, Shards shards) {
         this.loop = loop;
+        this.job = jobs.add("the reading of returned refunds", PATIENCE);
         this.region = region;
         this.onDuty = onDuty;
         this.shards = shards;
     }
 
     public void awaitRound() {
-        loop.schedule(PERIOD, () -> {
-            if (++rounds % ROUNDS_PER_CURSOR == 0) {
-                cursor = "";
-            }
+        job.succeeded();
+        if (++rounds % ROUNDS_PER_CURSOR == 0) {
+            cursor = "";
+        }
+        beginRoundIn(PERIOD);
+    }
+
+    private void beginRoundIn(Duration pause) {
+        loop.schedule(pause, () -> {
             if (onDuty.getAsBoolean()) {
                 tell(List.copyOf(untold).iterator());
             } else {
@@ -89,6 +100,8 @@ public final class ReturnedRefunds {
         shards.tell(news, reply -> {
             if (reply.filter(ReturnedRefunds::isLastWord).isPresent()) {
                 untold.remove(news);
+                // A long list takes longer than the job's patience.
+                job.succeeded();
             } else {
                 untold.add(news);
             }
@@ -105,11 +118,15 @@ public final class ReturnedRefunds {
     private void readPage() {
         String target = PATH + "?cursor=" + HttpWitness.encode(cursor);
         region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
-            ReversalsAnswer answer = result instanceof HttpResponse response ? pageOf(response) : Reversals.NONE;
+            ReversalsAnswer answer =
+                    result instanceof HttpResponse response ? pageOf(response) : new Failed(PATH + " was not answered");
             if (answer instanceof Failed(String error)) {
                 LOG.warn("Refunds that have come back may still read as refunded: {}", error);
+                job.failed(error);
+                beginRoundIn(AFTER_A_FAILURE);
+                return;
             }
-            Reversals page = answer instanceof Reversals read ? read : Reversals.NONE;
+            Reversals page = (Reversals) answer;
             if (page.reversals().isEmpty() || page.cursor().equals(cursor)) {
                 awaitRound();
             } else {

@@ -14,31 +14,27 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trouble that fails no call at the moment, and must withhold the all-clear all the same. */
 class MisleadingHealthReportTest {
     private static final Plan PLAN = Watch.plan(3, 1);
 
     @Test
-    @ExpectedToFail(value = "A failed reading is forgotten before the next", withExceptions = KnownFailure.class)
     void thereIsNoAllClearWhileTheListOfReturnedRefundsFails() {
         List<String> reports = reportsWhileTheListAnswers(503);
 
-        KnownFailure.of(() -> assertThat(reports).doesNotContain("ok"));
+        assertThat(reports).doesNotContain("ok");
     }
 
     @Test
-    @ExpectedToFail(value = "Any 200 counts as a good answer", withExceptions = KnownFailure.class)
     void thereIsNoAllClearWhileTheListOfReturnedRefundsIsUnreadable() {
         List<String> reports = reportsWhileTheListAnswers(200);
 
-        KnownFailure.of(() -> assertThat(reports).doesNotContain("ok"));
+        assertThat(reports).doesNotContain("ok");
     }
 
     @Test
