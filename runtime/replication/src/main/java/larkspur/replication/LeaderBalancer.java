@@ -281,9 +281,9 @@ final class LeaderBalancer {
         return delayMillis >= GRAVE_MILLIS ? led : Math.ceilDiv(led, 2);
     }
 
-    /** A node that sheds orders may sleep for nearly half of the time, and yet have long queues. */
+    /** A node that sheds orders may sleep for nearly half of the time, and yet have long queues or long turns. */
     private boolean isLoaded() {
-        return loads.own().getBusyShare() > AT_EASE || loads.isMostlyQueueing();
+        return loads.own().getBusyShare() > AT_EASE || loads.isMostlyQueueing() || loads.shedsForItsLoop();
     }
 
     /** An overloaded node sheds orders, so its groups look far lighter than they will be on their heir. */

@@ -247,6 +247,11 @@ final class NodeLoads {
         return 2 * (stallMillis() + own.getLinkMillis()) < delayMillis(own);
     }
 
+    /** Whether this node turns requests away, and most of its delay is its loop's and not its disk's or its links'. */
+    boolean shedsForItsLoop() {
+        return own.getRefusing() && 2 * (monitor.usualSync().toMillis() + own.getLinkMillis()) < delayMillis(own);
+    }
+
     /** See {@link LoadMonitor#usualStall}. */
     long stallMillis() {
         return monitor.usualStall().toMillis();

@@ -66,6 +66,22 @@ class BusyLeaderTest {
     }
 
     @Test
+    void aLeaderThatShedsInLongTurnsKeepsItsOnlyGroupUnlessItsDiskIsSlow() {
+        start();
+        onFirst = server -> {
+            server.refuse(1);
+            server.process.spend(Duration.ofMillis(server.turns % 6 == 0 ? 40 : 0));
+        };
+        run(20);
+        assertThat(leadersOfTheFirst).isEmpty();
+
+        onFirst = server -> server.refuse(1);
+        cluster.delaySyncs(0, Duration.ofMillis(80));
+        run(3);
+        assertThat(leadersOfTheFirst).hasSize(1);
+    }
+
+    @Test
     void aNodeThatIsFullWithNoMoreWorkThanItsPeersHandsItsGroupOver() {
         groups = 3;
         start();
@@ -145,6 +161,7 @@ class BusyLeaderTest {
         private final SimulatedProcess process;
         private final int group;
         private final Store store;
+        private int turns;
         private boolean deposed;
 
         Server(SimulatedProcess process, int group, Store store) {
@@ -159,6 +176,7 @@ class BusyLeaderTest {
 
         private void work() {
             if (!deposed) {
+                turns++;
                 process.spend(PERIOD.dividedBy(10));
                 store.put(ROW, ByteString.copyFrom(new byte[1000]));
                 (group == 0 ? onFirst : onOthers).accept(this);
