@@ -63,4 +63,4 @@ since moving leads can even out anything smaller. By that sum the same sale shou
 | The other 18 sales of those rounds, with overloads and faults but even traffic | No split |
 
 **So it stops, but later than the sum said.** A half has 29% of the orders and the threshold is 33% of the requests, so little is needed to cross it. Which requests did so was not traced.
-A margin on that threshold, and more patience before a second split, are untried.
+[A margin, more patience and a check for room](bugs/brief-heat-splits-shards-for-good.md) came later.
