@@ -1151,3 +1151,5 @@ A model tester who wrote none of these changes read them, and tightened those th
 ### A search that never ended
 
 `ErasureIT` reads up to 200 MB of logs, and begins again if a file has gone meanwhile. On crowded cores it timed out: its last search had lost a file to a purge, and its message was from an earlier one. It now opens all files before it reads any. Its limit and its texts are the same, and a file that is deleted during the search is now read too. Nobody else has read this change.
+
+The pages' tests made their own changes and reads with one try. Since a busy node may turn away any route, they now repeat such a request, as they already did with orders. What a page itself sends is not repeated for it.

@@ -10,6 +10,16 @@ import { promisify } from "node:util";
 
 const LAUNCHER = process.env.LARKSPUR ?? fileURLToPath(new URL("../../larkspur", import.meta.url));
 
+/** Sends a request again until it has a decision, as a storefront does. A node on a busy machine may turn any request away. */
+async function decide(url, request, undecided = ["overloaded", "unavailable"]) {
+  for (;;) {
+    const response = await fetch(url, request);
+    if (response.status !== 503 || !undecided.includes((await response.clone().json()).code)) {
+      return response;
+    }
+  }
+}
+
 export class Cluster {
   dir = mkdtempSync(join(tmpdir(), "larkspur-pages-"));
   #portOffset;
@@ -82,7 +92,6 @@ export class Cluster {
     return `${signed}.${createHmac("sha256", this.file.token_key).update(signed).digest("base64url")}`;
   }
 
-  /** Sends it again under the same key until it has a decision, as a storefront does. */
   async place(customer, { sku = "TEAPOT-1", name = "A. Shopper", ...fields } = {}) {
     const request = {
       method: "POST",
@@ -99,20 +108,16 @@ export class Cluster {
         ...fields,
       }),
     };
-    for (;;) {
-      const response = await fetch(`${this.url(1)}/v1/customers/${encodeURIComponent(customer)}/orders`, request);
-      const answer = await response.json();
-      if (!["overloaded", "unavailable"].includes(answer.code)) {
-        assert.equal(response.status, 202, answer.detail);
-        return answer;
-      }
-    }
+    const response = await decide(`${this.url(1)}/v1/customers/${encodeURIComponent(customer)}/orders`, request);
+    const answer = await response.json();
+    assert.equal(response.status, 202, answer.detail);
+    return answer;
   }
 
   /** Changes an order as its storefront, at a path such as "refunds". */
   change({ customer, id }, path, body) {
     const headers = { authorization: `Bearer ${this.file.storefront_key}`, "idempotency-key": randomUUID() };
-    return fetch(`${this.url(1)}/v1/customers/${customer}/orders/${id}/${path}`, {
+    return decide(`${this.url(1)}/v1/customers/${customer}/orders/${id}/${path}`, {
       method: "POST",
       headers: { ...headers, "content-type": "application/json" },
       body: JSON.stringify(body),
@@ -148,7 +153,7 @@ export class Cluster {
   /** Reads as an operator. */
   async ask(path) {
     const headers = { authorization: `Bearer ${this.file.operator_key}` };
-    return (await fetch(this.url(1) + path, { headers })).json();
+    return (await decide(this.url(1) + path, { headers }, ["overloaded"])).json();
   }
 
   async gatesAreOpen() {
