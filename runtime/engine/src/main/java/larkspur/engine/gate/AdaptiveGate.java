@@ -39,6 +39,9 @@ public final class AdaptiveGate implements Gate {
     /** After a shorter silence the old rate is still the best guess, and a slow start would waste a flapping provider. */
     private static final long RESTART_AFTER_NANOS = 10_000_000_000L;
 
+    /** A shorter silence may be a false alarm. */
+    private static final long SHORTEST_COLLAPSE_NANOS = 1_500_000_000L;
+
     /** An order has about one urgent call for each other one, so only a batch of them has to wait for the others. */
     private static final int URGENT_CALLS_PER_OTHER = 3;
 
@@ -127,6 +130,7 @@ public final class AdaptiveGate implements Gate {
 
         private long lastFailedSentAt;
         private long verdictAt = Long.MIN_VALUE;
+        private long heardAt;
         private long firstAttempts;
         private int scouts;
 
@@ -177,7 +181,9 @@ public final class AdaptiveGate implements Gate {
         }
 
         private void reopen(long silentNanos, long now) {
-            if (silentNanos < RESTART_AFTER_NANOS) {
+            boolean restarts = silentNanos > 0 && needsSlowStart(silentNanos, now);
+            heardAt = now;
+            if (!restarts) {
                 return;
             }
             if (shared.restartsSparse()) {
@@ -186,6 +192,14 @@ public final class AdaptiveGate implements Gate {
                 operations.values().forEach(operation -> operation.pace.join(now));
             }
             pace.rate(now).restart(now);
+        }
+
+        private boolean needsSlowStart(long silentNanos, long now) {
+            // A node with a call or two a second notices an outage only after many seconds.
+            long awayNanos = shared.restartsSparse() ? now - heardAt : silentNanos;
+            // A provider that was full just before it fell silent may have collapsed, and the rate has climbed since its last 429.
+            boolean wasFull = shared.hasMetALimitAfter(now - silentNanos - RESTART_AFTER_NANOS);
+            return awayNanos >= RESTART_AFTER_NANOS || (wasFull && silentNanos >= SHORTEST_COLLAPSE_NANOS);
         }
 
         private boolean admits(Lane lane, Traits traits, long now) {

@@ -21,6 +21,9 @@ final class Rate {
     /** Keeps a run of bad luck from shutting out a node that makes only a few calls a second. */
     private static final double TOEHOLD = 0.6;
 
+    /** The most for all of a few nodes together, since a small provider is offered this on top of its capacity. */
+    private static final double FLEET_TOEHOLD = 2.4;
+
     /** Among so few, a sparse rate is one node's bad luck, and must catch up with the others fast. */
     private static final int FEW_NODES = 12;
 
@@ -36,6 +39,15 @@ final class Rate {
 
     private static final double LEAST_RESTART = 1;
     private static final double MOST_RESTART = 25;
+
+    /** A fleet that is not sparse at that rate feels its way up to it from this one. Each request adds a part, so none gets far ahead of its 429. */
+    private static final double FLEET_FIRST_RATE = 16;
+
+    private static final double RISE_PER_REQUEST = 1.25;
+    private static final double CUT_WHILE_RISING = 0.5;
+
+    /** So soon after a restart, the traffic has been the backlog's and not the usual one. */
+    private static final int UNUSUAL_SLOTS = 150;
 
     /** Operations that return within this many slots of each other share one restart. */
     private static final int RETURN_SLOTS = 50;
@@ -87,7 +99,10 @@ final class Rate {
     private final IntSupplier nodes;
     private long slot;
     private long throttledSlot = -CALM_SLOTS;
-    private long restartedSlot = -RETURN_SLOTS;
+    private long restartedSlot = -UNUSUAL_SLOTS;
+    /** From the first rate to the restart's, until a 429 comes. */
+    private boolean rising;
+
     private long requestsSinceThrottled;
     private double perSecond = CEILING;
     private double usualPerSecond;
@@ -134,7 +149,9 @@ final class Rate {
         Arrays.setAll(accepted, index -> accepted[index] + other.accepted[index]);
         restartedSlot = Math.max(restartedSlot, other.restartedSlot);
         usualPerSecond += other.usualPerSecond;
-        perSecond = perSecond < CEILING ? Math.min(CEILING, perSecond + other.acceptedPerSecond()) : other.perSecond;
+        rising = perSecond < CEILING ? rising : other.rising;
+        double added = Math.min(other.perSecond, other.acceptedPerSecond());
+        perSecond = perSecond < CEILING ? Math.min(CEILING, perSecond + added) : other.perSecond;
     }
 
     boolean allows(long now) {
@@ -170,6 +187,11 @@ final class Rate {
         return throttledSlot * SLOT_NANOS > time;
     }
 
+    /** The same, but false for one that has never been throttled, however early the time. */
+    boolean hasMetALimitAfter(long time) {
+        return wasThrottledAfter(Math.max(0, time));
+    }
+
     long burst() {
         if (perSecond >= CEILING) {
             return Math.max(MAX_BURST, (long) (usualPerSecond * OPEN_BURST_SECONDS));
@@ -186,7 +208,10 @@ final class Rate {
 
     void spendAgain(long permitSlot) {
         tokens--;
-        if (isSparse()) {
+        rising &= perSecond < restartRate();
+        if (rising) {
+            perSecond *= RISE_PER_REQUEST;
+        } else if (isSparse()) {
             perSecond += SPARSE_STEP;
         }
         requestsSinceThrottled++;
@@ -203,8 +228,12 @@ final class Rate {
     void throttled(long permitSlot, int requests, boolean undecided, long now) {
         advance(now);
         count(permitSlot, -requests);
-        floor = undecided ? Math.max(restartRate(), UNDECIDED_HEADROOM * usualPerSecond) : 0;
-        if (isSparse()) {
+        double usualFloor = Math.max(restartRate(), UNDECIDED_HEADROOM * usualPerSecond);
+        floor = !undecided ? 0 : slot - restartedSlot < UNUSUAL_SLOTS ? firstRate() : usualFloor;
+        if (rising) {
+            rising = false;
+            perSecond = Math.min(CUT_WHILE_RISING * perSecond, share());
+        } else if (isSparse()) {
             perSecond = Math.max(LEAST, perSecond * SPARSE_CUT);
         } else if (slot - throttledSlot > SLOTS) {
             perSecond = Math.min(perSecond, share());
@@ -221,8 +250,9 @@ final class Rate {
             return;
         }
         double working = acceptedPerSecond();
-        perSecond = Math.min(perSecond, Math.max(restartRate(), 2 * working));
+        perSecond = Math.min(perSecond, Math.max(firstRate(), 2 * working));
         if (working < MOST_RESTART / 2) {
+            rising = !restartsSparse();
             restartedSlot = slot;
             tokens = Math.min(tokens, 0);
         }
@@ -243,6 +273,10 @@ final class Rate {
 
     boolean restartsSparse() {
         return restartRate() < SPARSE_BELOW;
+    }
+
+    private double firstRate() {
+        return restartsSparse() ? restartRate() : Math.max(LEAST_RESTART, FLEET_FIRST_RATE / nodes.getAsInt());
     }
 
     private double restartRate() {
@@ -272,7 +306,7 @@ final class Rate {
     }
 
     private double nextRate() {
-        if (isSparse() && slot - Math.max(throttledSlot, restartedSlot) < SPARSE_SLOTS) {
+        if ((rising || isSparse()) && slot - Math.max(throttledSlot, restartedSlot) < SPARSE_SLOTS) {
             return perSecond;
         }
         long calmSlots = slot - throttledSlot;
@@ -287,7 +321,8 @@ final class Rate {
     /** The headroom is 20% up to 70 requests a second, 13% at 1,000 and 3% at 30,000. */
     private double share() {
         double rate = acceptedPerSecond();
-        return Math.max(floor, TOEHOLD + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2)));
+        double toehold = nodes.getAsInt() > FEW_NODES ? TOEHOLD : Math.min(TOEHOLD, FLEET_TOEHOLD / nodes.getAsInt());
+        return Math.max(floor, toehold + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2)));
     }
 
     private double acceptedPerSecond() {

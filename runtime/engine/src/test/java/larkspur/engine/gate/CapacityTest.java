@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CapacityTest {
@@ -54,14 +55,24 @@ class CapacityTest {
         assertThat(model.provider.peakOffered(10)).isLessThan(1.35);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The gates' first rates add up to several times what it takes",
-            withExceptions = KnownFailure.class)
-    void isNotOverrunThoughItIsTiny() {
-        Model model = returnsAfterOutage(Model.payment(6, 30), 20).run(20);
+    @ParameterizedTest
+    @CsvSource({"3, 20", "6, 20", "12, 50"})
+    void isNotOverrunThoughItIsTiny(int nodes, int capacity) {
+        assertFullButStanding(
+                returnsAfterOutage(Model.payment(nodes, 1.5 * capacity), capacity).run(10), 20);
+    }
 
-        KnownFailure.of(() -> assertThat(model.provider.collapses).isZero());
+    @ParameterizedTest
+    @ValueSource(ints = {7, 9})
+    void isApproachedSlowlyAfterAShortCollapse(int seconds) {
+        Model model = returnsAfterOutage(Model.warehouse(3, 100), 30).run(20);
+        model.provider.faults = (_, _) -> Fault.REFUSE;
+        model.provider.capacity = Double.POSITIVE_INFINITY;
+        model.run(seconds).provider.faults = ModelProvider.HEALTHY;
+        model.provider.capacity = 30;
+
+        assertThat(model.run(10).provider.peakOffered(10)).isLessThan(2);
+        assertFullButStanding(model, 10);
     }
 
     @Test

@@ -97,9 +97,9 @@ class StarvationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 0.02", "100, 0.003", "1000, 0.02"})
-    void aStray429DoesNotTieAnOperationToAnothersLimit(int ordersPerSecond, double strays) {
-        Model model = withStraysBesideLimitedVoids(3, ordersPerSecond, strays);
+    @CsvSource({"3, 40, 0.02", "3, 100, 0.003", "3, 1000, 0.02", "6, 100, 0.02", "12, 300, 0.003", "12, 1000, 0.02"})
+    void aStray429DoesNotTieAnOperationToAnothersLimit(int nodes, int ordersPerSecond, double strays) {
+        Model model = withStraysBesideLimitedVoids(nodes, ordersPerSecond, strays);
 
         assertThat(model.takeLongestWaitMillis(model.stations(Op.AUTHORIZE))).isLessThan(2000);
         assertThat(model.takeLongestWaitMillis(model.stations(Op.CAPTURE))).isLessThan(2000);
