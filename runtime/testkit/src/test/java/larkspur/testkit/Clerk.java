@@ -109,6 +109,10 @@ final class Clerk implements Store.Leader {
         };
     }
 
+    boolean strainsAFollower() {
+        return store.strainsAFollower();
+    }
+
     boolean isDeposed() {
         return deposed;
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import larkspur.platform.LoadMonitor;
 import larkspur.replication.Machine;
 import larkspur.storage.Database;
 import larkspur.storage.Position;
@@ -81,6 +82,19 @@ class CrawlingRowsTest {
         disk.setCapacity(Long.MAX_VALUE);
         office.run(240);
         office.checkEveryReplica();
+    }
+
+    @Test
+    void aLeaderIsStrainedByThem() {
+        office.awaitLeader(0);
+        office.run(5);
+        LoadMonitor load = office.cluster.process(0).loop().load();
+        assertThat(load.isStrained()).isFalse();
+
+        crawling.add(0);
+        office.simulation.runUntil(load::isStrained, Office.PATIENCE);
+
+        assertThat(load.isStrained()).isTrue();
     }
 
     @Test

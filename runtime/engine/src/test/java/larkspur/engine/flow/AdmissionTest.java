@@ -60,6 +60,20 @@ class AdmissionTest {
     }
 
     @Test
+    void backlogsAreWarnedBeforeAnybodyIsTurnedAway() {
+        offer(4, 3000);
+        assertThat(process.loop().load().isStrained()).isFalse();
+
+        slow = true;
+        assertThat(offer(4, 300)).isEqualTo(1200);
+        assertThat(process.loop().load().isStrained()).isTrue();
+
+        slow = false;
+        offer(4, 1000);
+        assertThat(process.loop().load().isStrained()).isFalse();
+    }
+
+    @Test
     void lagThatBeginsWithTheNodesFirstOrdersTurnsNobodyAway() {
         offer(1, 1);
         slow = true;
