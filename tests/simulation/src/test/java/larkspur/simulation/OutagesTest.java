@@ -98,21 +98,10 @@ class OutagesTest {
         });
     }
 
-    /** The share varies by a tenth from seed to seed, so the middle one of three is judged. */
-    @Test
-    void aFragileProviderIsKeptFullAndStanding() {
-        List<Double> shares = new ArrayList<>();
-        for (long seed = 1; seed <= 3; seed++) {
-            drainAtAFragileProvider(seed, shares);
-        }
-
-        assertThat(shares.stream().sorted().toList().get(1))
-                .as("spare capacity used, of %s", shares)
-                .isGreaterThan(0.9);
-    }
-
     /** Payment returns at 120 s, with room for three calls for each new order, of which the sale needs almost two. */
-    private void drainAtAFragileProvider(long seed, List<Double> sharesOfSpareCapacity) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aFragileProviderIsKeptFullAndStanding(long seed) {
         int rate = 40;
         int capacity = 3 * rate;
         Sale.run(seed, 3, rate, sale -> {
@@ -133,7 +122,9 @@ class OutagesTest {
                     130,
                     second,
                     call -> !call.result().equals("throttled"));
-            sharesOfSpareCapacity.add((served / (second - 130.0) - 2 * rate) / (capacity - 2 * rate));
+            assertThat((served / (second - 130.0) - 2 * rate) / (capacity - 2 * rate))
+                    .as("spare capacity used")
+                    .isGreaterThan(0.9);
         });
     }
 

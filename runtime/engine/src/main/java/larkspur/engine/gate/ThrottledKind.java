@@ -12,6 +12,12 @@ final class ThrottledKind {
     /** Time for a call of another kind to be answered. Without one there is no telling a kind's limit from the provider's. */
     private static final long BENEFIT_NANOS = 2_000_000_000L;
 
+    /**
+     * In a sale most calls share an item, so a full provider's 429s can all be alike by chance. It turns down about a fifth of every kind,
+     * and lets so many others through in a row only once in a thousand times.
+     */
+    private static final int OTHERS_TO_BE_SURE = 32;
+
     private final Likeness throttled = new Likeness(LASTS_NANOS);
     private @Nullable Rate own;
 
@@ -20,6 +26,7 @@ final class ThrottledKind {
 
     private boolean alikeAndUnserved;
     private int run;
+    private int othersServedInRun;
     private long beganAt;
     private long othersServedAt = -LASTS_NANOS;
 
@@ -45,6 +52,7 @@ final class ThrottledKind {
             alikeAndUnserved = false;
         } else {
             othersServedAt = now;
+            othersServedInRun = Math.min(othersServedInRun + 1, OTHERS_TO_BE_SURE);
         }
     }
 
@@ -55,6 +63,7 @@ final class ThrottledKind {
             alikeFromTheStart = whole.isOpen(now);
             alikeAndUnserved = true;
             run = 0;
+            othersServedInRun = 0;
             beganAt = now;
             own = null;
         }
@@ -65,12 +74,13 @@ final class ThrottledKind {
             alikeFromTheStart = false;
             alikeAndUnserved = false;
             run = 0;
+            othersServedInRun = 0;
             othersServedAt = -LASTS_NANOS;
         }
         boolean servesOthers = now - othersServedAt < LASTS_NANOS;
         if (!(alikeFromTheStart
                 ? servesOthers || now - beganAt < BENEFIT_NANOS
-                : servesOthers && run == Likeness.MOST_CALLS)) {
+                : servesOthers && run == Likeness.MOST_CALLS && othersServedInRun == OTHERS_TO_BE_SURE)) {
             own = null;
             return null;
         }
