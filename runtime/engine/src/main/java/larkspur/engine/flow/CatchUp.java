@@ -173,7 +173,11 @@ public final class CatchUp {
 
     private double floorPerSecond(int stores) {
         double floor = LEAST_PER_SECOND / stores;
-        return afterOutage || strained ? Math.max(floor - overtakesPerSecond, floor * KEPT_BESIDE_A_SALE) : floor;
+        if (strained) {
+            // Each order that is turned away would otherwise raise the floor.
+            return floor * KEPT_BESIDE_A_SALE;
+        }
+        return afterOutage ? Math.max(floor - overtakesPerSecond, floor * KEPT_BESIDE_A_SALE) : floor;
     }
 
     /** From 0 for a backlog that shrinks fast enough, to 1 for one that shrinks more slowly than it grew, while all new calls pass it. */

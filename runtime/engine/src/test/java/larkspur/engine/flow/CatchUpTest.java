@@ -79,6 +79,16 @@ class CatchUpTest {
     }
 
     @Test
+    void ordersThatAreTurnedAwayMakeNoRoomForTheBacklog() {
+        Node node = new Node(400, 1500);
+        node.overtaking = true;
+        node.run(10);
+        node.catchUp.strained(true);
+
+        assertThat(node.run(20)).isBetween(90.0, 110.0);
+    }
+
+    @Test
     void aStrainedNodeDoesNotReleaseTheQueueOfAHiccupAtOnce() {
         CatchUp catchUp = afterASecondsHiccup();
         catchUp.strained(true);
