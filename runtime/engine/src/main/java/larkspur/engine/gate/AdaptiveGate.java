@@ -197,7 +197,8 @@ public final class AdaptiveGate implements Gate {
         private boolean needsSlowStart(long silentNanos, long now) {
             // A node with a call or two a second notices an outage only after many seconds.
             long awayNanos = shared.restartsSparse() ? now - heardAt : silentNanos;
-            // A provider that was full just before it fell silent may have collapsed, and the rate has climbed since its last 429.
+            // A provider that was full just before it fell silent may have collapsed, and the rate has climbed since
+            // its last 429.
             boolean wasFull = shared.hasMetALimitAfter(now - silentNanos - RESTART_AFTER_NANOS);
             return awayNanos >= RESTART_AFTER_NANOS || (wasFull && silentNanos >= SHORTEST_COLLAPSE_NANOS);
         }

@@ -59,7 +59,9 @@ class CapacityTest {
     @CsvSource({"3, 20", "6, 20", "12, 50"})
     void isNotOverrunThoughItIsTiny(int nodes, int capacity) {
         assertFullButStanding(
-                returnsAfterOutage(Model.payment(nodes, 1.5 * capacity), capacity).run(10), 20);
+                returnsAfterOutage(Model.payment(nodes, 1.5 * capacity), capacity)
+                        .run(10),
+                20);
     }
 
     @ParameterizedTest
