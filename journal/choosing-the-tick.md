@@ -10,7 +10,7 @@ The period followed only the loop's own sleep, which misses what other threads, 
 ## What the first fixes had cost
 
 `bench/cost --compiler-cores 8-15 --warm 35 --window 15 --verify` ran at 6,250 a second on a quiet machine, with the builds in turn. Release 0.6.0 took 242, 267 and 248 µs an order, and bd57153c took 305, 224 and 244.
-The compilers still had 70 to 106 µs of that, so the window was too early to tell the two apart. The new [state of an order](one-activity.md) and the charging of bytes to budgets don't show in a profile: finishing a transaction has under 1% of the loop.
+The compilers still had 70 to 106 µs of that, so the window was too early to tell the two apart. The new [state of an order](one-activity.md) and the charging of bytes to budgets don't show in a profile: finishing a transaction has about 1% of the loop.
 
 ## The rule
 
@@ -110,4 +110,4 @@ Without the prefetches and without a cache, a lone node of a2bab638 took 0.93 of
    A pause copies some 22 objects for each open order. Either those or the 35 KB of garbage must halve.
 2. **A median of two ticks.** At that rate a request waits for its leader's tick and then for a follower's, since they share a sync. With the load's own lag it takes 24 ms.
 3. **The CPU.** At 20,000 an order costs 119 µs at best, which leaves 14% idle.
-4. **One stall feeds itself.** In the steps that broke, nodes queued 30,000 to 100,000 calls. The gate had refused nearly all of its calls for a silence, and not for its rate or room. Pauses tripled, the compilers woke, and an order cost a third more.
+4. **One stall feeds itself.** In the steps that collapsed, a cluster queued 30,000 to 100,000 calls. Over four in five of the gate's refusals were for a silence, and not for its rate or room. Pauses tripled, the compilers woke, and an order cost a third more.
