@@ -18,13 +18,17 @@ Up to 10 ms nothing has changed, so an idle node is as prompt as it was. A tick 
 
 | Reason | Period | At most |
 |---|---|---|
-| The core is nearly full | Long enough to leave the core idle for 2 ms in each, and 10 ms more times the kernel's share | 20 ms |
-| The limit has room | 44 ms, less the node's own p99 for accepts, less 10 ms times the core's busy share over its idle share | 24 ms, from 2,000 orders a second |
+| The core is nearly full | Long enough to leave the core idle for 2.5 ms in each, and 5 ms more times the kernel's share | 20 ms |
+| The limit has room | 44 ms, less the node's own p99 for accepts, less 10 ms times the core's busy share over its idle share, and less 10 ms on more than three nodes | 24 ms, from 2,000 orders a second |
 
 The idle share is the smaller of the loop's sleep and what `/proc/stat` shows for the cores that the node may use.
 
 **Why the kernel counts.** If a tick costs `c`, a request waits about 1.5 periods, and a stall divided by the idle share. The best period times the idle share is then proportional to the root of `c`.
-On one machine the kernel has a tenth of a core, and at a quarter idle [12 ms beat 15](one-tick-a-request.md#what-each-gained). On slow separate machines it has a quarter or more, and [18 ms beat 12](ticks.md#twelve-machines-slow-and-fast). The line goes through those two. No fleet had run it when this was written.
+On one machine the kernel has a tenth of a core, and at a quarter idle [12 ms beat 15](one-tick-a-request.md#what-each-gained). On slow separate machines it has a quarter or more, and [18 ms beat 12](ticks.md#twelve-machines-slow-and-fast). The first rule went through those two, with 2 ms and 10.
+
+**On fleets the first rule was too long.** Eighteen one-core machines at 25,000 a second were 41% idle, and yet the load saw a p99 of 37 to 57 ms, while most nodes counted under 0.5% of their accepts over 50.
+The p99 there belongs to forwarded requests, which often wait for a tick on two nodes. Their packets, about one for each, don't get fewer with longer ticks: the kernel took 17% of a core, and 18% on twelve machines with half as many orders again.
+So the kernel's term was halved, and a larger cluster keeps 10 ms back. The ticks' lengths were not recorded there, and no fleet had run the present rule when this was written.
 
 **Why stalls count.** The first rule allowed 35 ms less the node's p99, up to 20 ms. At 12,500 a second it chose 13 to 15 ms, and its median second had a p99 of 41 and 42 ms where release 0.6.0 had 32 and 37.
 A node times a request only from when it reads it, so it never sees those that lay in a socket during a collection.

@@ -14,9 +14,11 @@ public final class RecentAccepts {
 
     private RecentAccepts() {}
 
-    public static void tell(Pace pace, NodeReport report) {
+    public static void tell(Pace pace, NodeReport report, int nodes) {
         Histogram accepts = RecentLatency.sumOf(Stream.of(report.getAcceptLatency()));
         pace.noteAccepts(
-                accepts.getTotalCount() / SECONDS, Duration.of(accepts.getValueAtPercentile(99), ChronoUnit.MICROS));
+                accepts.getTotalCount() / SECONDS,
+                Duration.of(accepts.getValueAtPercentile(99), ChronoUnit.MICROS),
+                nodes);
     }
 }

@@ -277,7 +277,9 @@ final class NodeProcess {
         node.health().add(new ProcessChecks(room));
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
-        node.health().add((report, _) -> RecentAccepts.tell(pace, report));
+        node.health()
+                .add((report, _) -> RecentAccepts.tell(
+                        pace, report, node.cluster().topology().nodes().size()));
         node.settings().govern(api);
         node.settings().follow(() -> tracing.follow(node.settings().collector()));
         api.traceWith(tracing);

@@ -20,14 +20,19 @@ public final class Pace {
     /** For the wait for a tick, the node's own work and a stall. The rest of an accept's 50 ms is for the network and the caller. */
     private static final Duration MOST_FOR_AN_ACCEPT = Duration.ofMillis(44);
 
+    /** Kept back where a request may be forwarded by a node without a replica. Such a one often waits for the leader's tick too. */
+    private static final Duration FOR_A_SECOND_TICK = USUAL;
+
+    private static final int REPLICAS = 3;
+
     /** A collection. The requests that gather meanwhile delay later ones too, and the more so the less time the core has to spare. */
     private static final Duration USUAL_STALL = Duration.ofMillis(10);
 
     /** A core that has less than this to spare in each period is slow to catch up after a stall, which costs more than a longer tick. */
-    private static final Duration IDLE_IN_A_PERIOD = Duration.ofMillis(2);
+    private static final Duration IDLE_IN_A_PERIOD = Duration.ofNanos(2_500_000);
 
     /** It is to spare this much more, times the kernel's share. That goes to packets and syncs, so a longer tick saves most where it is high. */
-    private static final Duration IDLE_FOR_THE_KERNEL = Duration.ofMillis(10);
+    private static final Duration IDLE_FOR_THE_KERNEL = Duration.ofMillis(5);
 
     /** Fewer orders leave the core mostly idle, and may come from callers who each wait for their answer. */
     private static final double ORDERS_A_SECOND_FOR_LONGEST = 2000;
@@ -75,9 +80,9 @@ public final class Pace {
     }
 
     /** The node's recent orders, and how long the slowest hundredth took from being read to being answered. Call it on the loop. */
-    public void noteAccepts(double perSecond, Duration p99) {
+    public void noteAccepts(double perSecond, Duration p99, int nodes) {
         acceptsASecond = perSecond;
-        slowAccept = p99;
+        slowAccept = nodes > REPLICAS ? p99.plus(FOR_A_SECOND_TICK) : p99;
     }
 
     /** The period of a tick that begins now. */

@@ -23,7 +23,7 @@ class PaceTest {
     @Test
     void ticksGrowWithTheBusyShareUpToALimit() {
         assertThat(periodAfter(0, 0.55)).isEqualTo(Duration.ofMillis(10));
-        assertThat(periodAfter(2000, 0.875)).isEqualTo(Duration.ofMillis(16));
+        assertThat(periodAfter(2000, 0.8)).isEqualTo(Duration.ofNanos(12_500_000));
         assertThat(periodAfter(2000, 1)).isEqualTo(Duration.ofMillis(20));
     }
 
@@ -39,30 +39,36 @@ class PaceTest {
         pace.noteCores(new Pace.Cores(0.25, 0.1));
         assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(12));
         pace.noteCores(new Pace.Cores(0.25, 0.25));
-        assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(18));
+        assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(15));
     }
 
     @Test
     void aSaleSpendsWhatIsLeftOfTheLimitOnLongerTicks() {
-        pace.noteAccepts(2100, Duration.ofMillis(10));
+        pace.noteAccepts(2100, Duration.ofMillis(10), 3);
         assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(24));
-        pace.noteAccepts(2100, Duration.ofMillis(20));
+        pace.noteAccepts(2100, Duration.ofMillis(20), 3);
         assertThat(periodAfter(8000, 0.5)).isEqualTo(Duration.ofMillis(14));
-        pace.noteAccepts(2100, Duration.ofMillis(90));
+        pace.noteAccepts(2100, Duration.ofMillis(90), 3);
         assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(10));
     }
 
     @Test
+    void aLargerClusterKeepsATickBackForForwardedRequests() {
+        pace.noteAccepts(2100, Duration.ofMillis(20), 18);
+        assertThat(periodAfter(8000, 0.45)).isEqualTo(Duration.ofMillis(10));
+    }
+
+    @Test
     void aCoreThatIsSlowToCatchUpKeepsTheRestOfTheLimitForStalls() {
-        pace.noteAccepts(5000, Duration.ofMillis(10));
+        pace.noteAccepts(5000, Duration.ofMillis(10), 3);
         assertThat(periodAfter(20_000, 0.75)).isEqualTo(Duration.ofMillis(10));
     }
 
     @Test
     void readersAloneKeepTheUsualTicksAndTheEndOfASaleIsFeltAtOnce() {
-        pace.noteAccepts(0, Duration.ZERO);
+        pace.noteAccepts(0, Duration.ZERO, 3);
         assertThat(periodAfter(8000, 0.3)).isEqualTo(Duration.ofMillis(10));
-        pace.noteAccepts(2100, Duration.ofMillis(10));
+        pace.noteAccepts(2100, Duration.ofMillis(10), 3);
         assertThat(periodAfter(0, 0.01)).isLessThan(Duration.ofNanos(100_000));
     }
 
