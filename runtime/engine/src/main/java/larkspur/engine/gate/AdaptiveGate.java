@@ -42,6 +42,9 @@ public final class AdaptiveGate implements Gate {
     /** A shorter silence may be a false alarm. */
     private static final long SHORTEST_COLLAPSE_NANOS = 1_500_000_000L;
 
+    /** Reading takes four ticks. Callers ask once in each, and a tick may be a little late. */
+    private static final int ROUNDS_TO_READ = 3;
+
     /** An order has about one urgent call for each other one, so only a batch of them has to wait for the others. */
     private static final int URGENT_CALLS_PER_OTHER = 3;
 
@@ -87,7 +90,7 @@ public final class AdaptiveGate implements Gate {
         // Counting from zero lets the parts compare times directly, wherever the clock starts.
         long origin = nanoTime.getAsLong();
         this.clock = () -> nanoTime.getAsLong() - origin;
-        this.shared = new Rate(nodes);
+        this.shared = new Rate(nodes, () -> readingNanos.getAsLong() / ROUNDS_TO_READ);
         this.probes = new Probes(random);
     }
 

@@ -2,6 +2,7 @@ package larkspur.engine.gate;
 
 import java.util.Arrays;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Paces one node's requests to its share of a capacity that nobody states.
@@ -97,6 +98,7 @@ final class Rate {
     private final int[] accepted = new int[SLOTS];
 
     private final IntSupplier nodes;
+    private final LongSupplier roundNanos;
     private long slot;
     private long throttledSlot = -CALM_SLOTS;
     private long restartedSlot = -UNUSUAL_SLOTS;
@@ -113,13 +115,15 @@ final class Rate {
     private long openAt;
     private long urgentWaitsUntil;
 
-    Rate(IntSupplier nodes) {
+    /** @param roundNanos how long callers may take to ask again, where the node's ticks make that longer than usual */
+    Rate(IntSupplier nodes, LongSupplier roundNanos) {
+        this.roundNanos = roundNanos;
         this.nodes = nodes;
     }
 
     /** One that goes on from this one's state. */
     Rate copy() {
-        Rate copy = new Rate(nodes);
+        Rate copy = new Rate(nodes, roundNanos);
         System.arraycopy(accepted, 0, copy.accepted, 0, SLOTS);
         copy.slot = slot;
         copy.throttledSlot = throttledSlot;
@@ -134,7 +138,7 @@ final class Rate {
     /** One that has counted nothing, and climbs from so many requests a second. */
     Rate branch(double from, long now) {
         advance(now);
-        Rate branch = new Rate(nodes);
+        Rate branch = new Rate(nodes, roundNanos);
         branch.slot = slot;
         branch.throttledSlot = Math.min(throttledSlot, slot - SLOTS - 1);
         branch.perSecond = Math.min(CEILING, from);
@@ -196,7 +200,7 @@ final class Rate {
         if (perSecond >= CEILING) {
             return Math.max(MAX_BURST, (long) (usualPerSecond * OPEN_BURST_SECONDS));
         }
-        return Math.min(MAX_BURST, 2 + (long) (perSecond * BURST_SECONDS));
+        return Math.min(MAX_BURST, 2 + (long) (perSecond * Math.max(BURST_SECONDS, roundNanos.getAsLong() / 1e9)));
     }
 
     /** Counts a request, and returns the slot under which to report on it. */
