@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import larkspur.platform.Disk;
 import larkspur.platform.FileAbsent;
@@ -62,6 +64,9 @@ final class SealedFile {
     /** What an opening in the background met. The read that asked for it throws this, and the next tries again. */
     private volatile @Nullable StorageFailure failure;
 
+    /** A fetch holds its read lock, so that the file is not closed meanwhile, and no other fetch waits while it sleeps. */
+    private final ReadWriteLock fetches = new ReentrantReadWriteLock();
+
     private final List<SortedFile> replaced = new ArrayList<>(0);
     private volatile boolean used;
     private boolean retired;
@@ -106,14 +111,34 @@ final class SealedFile {
     }
 
     /** Opens it and runs some reads, only to fill the caches. Any thread may call this at any time. */
-    synchronized void fetch(Consumer<SortedFile> reads) {
+    void fetch(Consumer<SortedFile> reads) {
+        fetches.readLock().lock();
         try {
-            if (!retired && (opened != null || !absent.has(summary.name))) {
-                reads.accept(openNow());
+            SortedFile file = openToFetch();
+            if (file != null) {
+                reads.accept(file);
             }
-        } catch (StorageFailure found) {
-            failure = opened == null ? found : null;
+        } catch (StorageFailure _) {
+            // If the disk is at fault, the read that waits for it will say so.
+        } finally {
+            fetches.readLock().unlock();
         }
+    }
+
+    private synchronized @Nullable SortedFile openToFetch() {
+        try {
+            return retired || (opened == null && absent.has(summary.name)) ? null : openNow();
+        } catch (StorageFailure found) {
+            failure = found;
+            return null;
+        }
+    }
+
+    /** Call it once no new fetch can reach the files that are to be closed. */
+    @SuppressWarnings("LockNotBeforeTry")
+    private void awaitEarlierFetches() {
+        fetches.writeLock().lock();
+        fetches.writeLock().unlock();
     }
 
     private synchronized SortedFile openNow() {
@@ -130,12 +155,18 @@ final class SealedFile {
     }
 
     /** Gives up its open file, if no read has come since the last call. The caller closes that once earlier readers are done. */
-    synchronized @Nullable SortedFile detachIfIdle() {
-        SortedFile idle = used ? null : opened;
-        used = false;
-        if (idle != null) {
+    @Nullable
+    SortedFile detachIfIdle() {
+        SortedFile idle;
+        synchronized (this) {
+            idle = used ? null : opened;
+            used = false;
+            if (idle == null) {
+                return null;
+            }
             opened = null;
         }
+        awaitEarlierFetches();
         return idle;
     }
 
@@ -156,8 +187,15 @@ final class SealedFile {
     }
 
     /** Closes it for good. No reader may be left. */
-    synchronized void retire() {
-        retired = true;
+    void retire() {
+        synchronized (this) {
+            retired = true;
+        }
+        awaitEarlierFetches();
+        closeAll();
+    }
+
+    private synchronized void closeAll() {
         replaced.forEach(SortedFile::close);
         replaced.clear();
         SortedFile file = opened;
