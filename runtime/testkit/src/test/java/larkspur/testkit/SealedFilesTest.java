@@ -276,6 +276,22 @@ class SealedFilesTest {
     }
 
     @Test
+    void lookUpsOfNeighbouringRowsReadTheirBlockOnce() {
+        try (DiaryStore store = aged(1)) {
+            store.checkAllRows();
+            store.rows.database().allowWaiting(false);
+            assertThat(store.draft.get(Diary.entry(0, 102))).isNotNull();
+            long readBytes = disk.readBytes();
+
+            ByteString neighbour = Diary.entry(0, 101);
+            assertThat(store.draft.get(neighbour)).isEqualTo(store.expected.get(neighbour));
+
+            assertThat(disk.readBytes()).isEqualTo(readBytes);
+            store.rows.database().allowWaiting(true);
+        }
+    }
+
+    @Test
     void aMissingFileIsNamedAtTheStart() {
         aged(2).close();
         String name = sealedNames(disk).get(3);
