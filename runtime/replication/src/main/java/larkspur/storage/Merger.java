@@ -70,10 +70,17 @@ final class Merger {
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
-    /** Adjacent files, newest first, and the cut at which they are to be sealed. */
-    private record Job(List<SortedFile> inputs, Cut cut) {
+    /** What this file and all older ones delete has left the sealed files. */
+    private volatile @Nullable SortedFile newestPruned;
+
+    /**
+     * Adjacent files, newest first, and the cut at which they are to be sealed.
+     *
+     * @param onlyPrunes whether they stay as they are, and only the sealed rows that they delete go
+     */
+    private record Job(List<SortedFile> inputs, Cut cut, boolean onlyPrunes) {
         static Job merge(List<SortedFile> inputs) {
-            return new Job(inputs, Cut.NONE);
+            return new Job(inputs, Cut.NONE, false);
         }
     }
 
@@ -109,6 +116,7 @@ final class Merger {
         List<SortedFile> all = files.files();
         if (!hasMergedAll()
                 || !nextSeal().inputs.isEmpty()
+                || !unpruned().isEmpty()
                 || MergePolicy.due(all, files.sealed(), 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
@@ -177,11 +185,24 @@ final class Merger {
         boolean awaitsRepair =
                 seal.cut == Cut.GATHER && files.repairs.names().stream().anyMatch(files.sealed()::isUngathered);
         if (seal.inputs.isEmpty() || sealBytes >= files.spareBytes() || awaitsRepair) {
-            return Job.merge(usualInputs());
+            List<SortedFile> inputs = usualInputs();
+            // Deleted sealed rows count as no dead bytes, and a full shard takes no orders, and so reaches no cut.
+            return inputs.isEmpty() && merges.isShortWith(0) ? new Job(unpruned(), Cut.NONE, true) : Job.merge(inputs);
         }
         List<SortedFile> instead = sealHasFailed ? usualInputs() : List.of();
         sealHasFailed = false;
         return instead.isEmpty() ? seal : Job.merge(instead);
+    }
+
+    /** The newest files, if they may delete rows that the sealed files still have. */
+    private List<SortedFile> unpruned() {
+        if (files.sealed().all.isEmpty()) {
+            return List.of();
+        }
+        List<SortedFile> newer = files.files().stream()
+                .takeWhile(file -> !file.equals(newestPruned))
+                .toList();
+        return newer.stream().anyMatch(file -> file.replacingRows > 0 || !file.ranges.isEmpty()) ? newer : List.of();
     }
 
     /** The files up to the oldest cut, which are mostly none. */
@@ -190,7 +211,7 @@ final class Merger {
         for (int age = all.size() - 1; age >= 0; age--) {
             Cut cut = files.cutOf(all.get(age));
             if (cut != Cut.NONE) {
-                return new Job(all.subList(age, all.size()), cut);
+                return new Job(all.subList(age, all.size()), cut, false);
             }
         }
         return Job.merge(List.of());
@@ -272,7 +293,7 @@ final class Merger {
             try {
                 done = !job.inputs.isEmpty() && tryToDo(job);
                 boolean sealsAllAsked = job.cut != Cut.NONE && newestAsked != null && job.inputs.contains(newestAsked);
-                if (done && (sealsAllAsked || job.inputs.containsAll(all))) {
+                if (done && !job.onlyPrunes && (sealsAllAsked || job.inputs.containsAll(all))) {
                     wholeDone = askedBefore;
                 }
             } catch (Corruption damage) {
@@ -301,11 +322,15 @@ final class Merger {
             boolean oldest = inputs.getLast().equals(files.files().getLast())
                     && files.sealed().all.stream()
                             .allMatch(run -> sealing.tables().containsKey(run.table));
-            boolean whole = job.cut == Cut.NONE && inputs.equals(files.files());
+            boolean whole = job.cut == Cut.NONE && !job.onlyPrunes && inputs.equals(files.files());
             pace = new Pace(PARTS_OF_A_CORE);
             try {
-                if (oldest) {
+                if (oldest || job.onlyPrunes) {
                     new Pruner(files, sealing, inputs, this::afterRow).prune();
+                }
+                if (job.onlyPrunes) {
+                    newestPruned = inputs.getFirst();
+                    return true;
                 }
                 reachedBytes = 0;
                 if (job.cut != Cut.NONE && oldest) {

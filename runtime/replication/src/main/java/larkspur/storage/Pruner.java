@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import larkspur.spi.SealedTable;
 
 /**
- * Takes out of the sealed files the rows that a store's oldest files delete or erase, so that a merge of those may then drop its deletes.
+ * Takes out of the sealed files the rows that some of a store's files delete or erase. A merge of the oldest may then drop its deletes.
  * Such rows are hidden already. So each file is replaced by itself, which needs little room, and a crash at any point changes no row.
  * A file's replacement depends only on the rows that are left, so replicas that prune at different times end with the same files.
  */

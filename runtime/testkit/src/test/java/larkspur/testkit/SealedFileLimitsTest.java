@@ -21,14 +21,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: sealed files take disk space or descriptors that the node can't spare. */
+/** Sealed files must take no disk space or descriptors that the node can't spare. */
 class SealedFileLimitsTest {
     private static final int DESCRIPTORS = 400;
 
     @Test
-    @ExpectedToFail(value = "A deleted sealed row counts as no dead bytes", withExceptions = KnownFailure.class)
     void aShortDiskGetsTheRoomOfDeletedSealedRowsBack() {
         Random random = new Random(1);
         try (Database database = open(new SimulatedDisk(random), 1 << 20, true)) {
@@ -47,11 +45,8 @@ class SealedFileLimitsTest {
             commit(rows, draft);
             rows.checkpointNow();
             database.retryMerges();
-            long leftBytes = database.storedBytes();
 
-            database.mergeAll();
-            assertThat(database.storedBytes()).as("after a purge").isLessThan(fullBytes / 2);
-            KnownFailure.of(() -> assertThat(leftBytes).isLessThan(fullBytes / 2));
+            assertThat(database.storedBytes()).isLessThan(fullBytes / 2);
         }
     }
 
