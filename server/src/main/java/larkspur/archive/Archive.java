@@ -199,8 +199,9 @@ public final class Archive {
         Labels labels = new Labels(loop, random, intakes, objectStore, looks, departures);
         StoreWorker sightings = newWorker(setup.readers(), "This node can't find what another has just archived");
         PeerReadCheck witnesses = new PeerReadCheck(loop, network, intakes, labels, sightings);
+        SaleWatch sale = new SaleWatch(loop, setup.sizes().saleOrdersASecond());
         Archivist archivist =
-                new Archivist(loop, random, intakes, () -> settings, setup.sizes(), labels, witnesses, writes);
+                new Archivist(loop, random, intakes, () -> settings, setup.sizes(), labels, witnesses, writes, sale);
         StoreWorker checks =
                 newWorker(setup.readers(), "A file of the archive fails its check, so its orders may not be read");
         Scrubber scrubber = new Scrubber(
@@ -210,7 +211,7 @@ public final class Archive {
         loop.execute(rollCall::rest);
         Finder finder = new Finder(objectStore::current, file -> loop.execute(() -> scrubber.suspect(file)));
         reader = new Reader(loop, intakes::folderOf, finder, reads);
-        ArchiveRecall restorer = new ArchiveRecall(loop, jobs, intakes, reader);
+        ArchiveRecall restorer = new ArchiveRecall(loop, jobs, intakes, reader, sale);
         loop.execute(() -> restorer.visitFrom(0));
         StoreWorker erasures = newWorker(setup.writers(), "Erased data stays in the archive");
         loop.execute(new ErasureSweeper(loop, random, intakes, labels, erasures, eraseWithin)::rest);

@@ -10,7 +10,7 @@ import larkspur.intake.v1.Restore;
 import larkspur.platform.Loop;
 import larkspur.platform.PeriodicJobs;
 
-/** Brings back the archived orders for which events are waiting, in the shards that this node leads. */
+/** Brings back the archived orders for which events are waiting, in the shards that this node leads. Its rounds also bring their counts of orders. */
 final class ArchiveRecall {
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
@@ -20,13 +20,15 @@ final class ArchiveRecall {
     private final PeriodicJobs.Job job;
     private final Intakes intakes;
     private final Reader reader;
+    private final SaleWatch sale;
     private boolean passedOneOver;
 
-    ArchiveRecall(Loop loop, PeriodicJobs jobs, Intakes intakes, Reader reader) {
+    ArchiveRecall(Loop loop, PeriodicJobs jobs, Intakes intakes, Reader reader, SaleWatch sale) {
         this.loop = loop;
         this.job = jobs.add("the fetching of archived orders for which events wait", PATIENCE);
         this.intakes = intakes;
         this.reader = reader;
+        this.sale = sale;
     }
 
     void visitFrom(int first) {
@@ -42,15 +44,16 @@ final class ArchiveRecall {
             job.succeeded();
         }
         passedOneOver = false;
+        sale.endRound();
         loop.schedule(PERIOD, () -> visitFrom(0));
     }
 
     private void visit(int shard, ByteString from) {
-        intakes.ask(
-                shard,
-                ArchiveRequest.newBuilder().setFindWanted(from),
-                reply -> reply.filter(Reply::hasLookup)
-                        .ifPresentOrElse(wanted -> restore(shard, wanted.getLookup()), () -> visitFrom(shard + 1)));
+        intakes.ask(shard, ArchiveRequest.newBuilder().setFindWanted(from), reply -> {
+            reply.ifPresent(answer -> sale.count(shard, answer.getChore().getAccepted()));
+            reply.filter(Reply::hasLookup)
+                    .ifPresentOrElse(wanted -> restore(shard, wanted.getLookup()), () -> visitFrom(shard + 1));
+        });
     }
 
     /** One that can't be read now is passed over until the next round. */

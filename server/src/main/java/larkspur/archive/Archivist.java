@@ -48,10 +48,14 @@ final class Archivist {
     private static final Duration IDLE_POLL = Duration.ofMillis(200);
 
     private static final Duration LATE_AFTER = Duration.ofMinutes(10);
+
+    /** A sweep waits for a sale for its period and this much more. That is too short to make it {@link #overdue}. */
+    private static final Duration GRACE_FOR_A_SALE = LATE_AFTER.dividedBy(2);
+
     private static final Duration REST = Duration.ofSeconds(1);
     private static final Duration BREATH = Duration.ofMillis(2);
 
-    /** Between two steps while the node has no CPU to spare, as in a sale. It then archives about 200 orders a second. */
+    /** Between two steps while the node has no CPU to spare. It then archives about 200 orders a second. */
     private static final Duration BREATH_UNDER_LOAD = Duration.ofMillis(500);
 
     private static final int RELEASED_AT_ONCE = 128;
@@ -67,6 +71,7 @@ final class Archivist {
     private final Shelver shelver;
     private final MoveCheck moves;
     private final StoreWorker archiveWorker;
+    private final SaleWatch sale;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
 
     /** By led shard, when a sweep last ended with all its batches shelved, or when this node was first seen to lead it. */
@@ -83,7 +88,8 @@ final class Archivist {
             Sizes sizes,
             Labels labels,
             PeerReadCheck witnesses,
-            StoreWorker archiveWorker) {
+            StoreWorker archiveWorker,
+            SaleWatch sale) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
@@ -98,6 +104,7 @@ final class Archivist {
                 new IndexRepair(random, intakes, shelver, archiveWorker, sizes),
                 this::searchAgain);
         this.archiveWorker = archiveWorker;
+        this.sale = sale;
         loop.execute(this::takeTurn);
     }
 
@@ -135,7 +142,7 @@ final class Archivist {
         sweeps.computeIfAbsent(shard, Sweep::new).search = null;
     }
 
-    /** A sweep gives way to a sale, unless a disk is filling or the next sweep is due already. So a node that is always busy keeps up too. */
+    /** A sweep slows down on a busy loop, unless a disk is filling or the next sweep is due already. So a node that is always busy keeps up too. */
     private boolean givesWay(Sweep sweep) {
         return loop.load().headroom(LoadMonitor.Priority.UPKEEP) < 1
                 && !intakes.isPressed(sweep.shard)
@@ -200,11 +207,16 @@ final class Archivist {
             if (search.advance(() -> loop.schedule(BREATH, Archivist.this::takeTurn))) {
                 return true;
             }
-            boolean due = isDue() && mayArchive();
+            boolean due = isDue() && mayArchive() && !waitsForSale();
             if (due) {
                 new Batch(home, this).gather();
             }
             return due;
+        }
+
+        /** A batch that has begun is finished, so that its copies don't lie in the heap, and hold up no search for lost orders. */
+        boolean waitsForSale() {
+            return !intakes.isPressed(shard) && sale.isOnForLessThan(GRACE_FOR_A_SALE.plusNanos(periodNanos()));
         }
 
         boolean isDue() {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** What is packed is found, as a sorted map would find it. */
 class PackerTest {
-    private static final Sizes SMALL = new Sizes(1000, 200, 4, 256, Duration.ZERO);
+    private static final Sizes SMALL = new Sizes(1000, 200, 4, 256, Duration.ZERO, 1000);
     private static final String ARCHIVE = "a";
 
     private final Random random = new Random(1);

@@ -67,7 +67,7 @@ public final class ArchiveRequests {
                     case FIND_WANTED -> {
                         ArchivedOrderEvents.firstWanted(tx, archiveRequest.getFindWanted())
                                 .ifPresent(reply::setLookup);
-                        yield result.setDone(true);
+                        yield result.setDone(true).setAccepted(Backlogs.accepted(tx));
                     }
                     case FIND_SLICE -> {
                         ArchiveLookups.sliceWith(tx, archiveRequest.getFindSlice())

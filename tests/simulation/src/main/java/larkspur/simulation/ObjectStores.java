@@ -68,6 +68,7 @@ final class ObjectStores {
     private boolean keepsCopies = true;
     private Duration writersDelay = Duration.ZERO;
     private Duration betweenChecks = BETWEEN_CHECKS;
+    private int saleOrdersASecond = Sizes.PRODUCTION.saleOrdersASecond();
     private long reads;
     private int mounts;
     private Runnable afterUploadBegins = () -> {};
@@ -98,6 +99,11 @@ final class ObjectStores {
     /** The same for the rest between two readings of all files. */
     void checkEvery(Duration time) {
         betweenChecks = time;
+    }
+
+    /** The same for the rate of orders above which a node is in a sale. */
+    void takeForASale(int ordersASecond) {
+        saleOrdersASecond = ordersASecond;
     }
 
     /** For a script that counts rows at set times, which a run of stalled writes would miss by chance. */
@@ -190,7 +196,7 @@ final class ObjectStores {
         // At these sizes a few orders reach merges, splits and trees of several levels.
         return new Archive.Setup(
                 address -> plant.objectStore(new View(node, address)),
-                new Sizes(1500, 300, 3, 12, betweenChecks),
+                new Sizes(1500, 300, 3, 12, betweenChecks, saleOrdersASecond),
                 slowly,
                 soon);
     }
