@@ -16,4 +16,6 @@
 
 **Tests.** `MisleadingHealthReportTest`, `MisleadingFeedTest.theFeedIsNoFurtherBehindThanItsOldestEvent` and `RecentFailuresTest` were expected to fail. `timeoutsThatAreLongOverdueAreNamed` and `TimerAgesTest` are new.
 
+**What the scripts found.** With the tests passing, two of the testers' scripts still failed. The first fix of the feed's age scanned for the next event, and a scan does not see its transaction's deletes. The test had happened to remove the second key, and now removes each. And a patience of 100 s for the list left two reports of 118 all-clear, so it is 70 s.
+
 **Cost.** A leader reads the first row of each timer once a second. A list that fails is asked for every 10 s. A timer that has not fired once under its leader is not watched, which happens only while the backlog is half full.

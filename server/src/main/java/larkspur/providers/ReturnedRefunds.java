@@ -41,7 +41,7 @@ public final class ReturnedRefunds {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
-    private static final Duration PATIENCE = PERIOD.plus(TIMEOUT).plus(AFTER_A_FAILURE);
+    private static final Duration PATIENCE = PERIOD.plus(AFTER_A_FAILURE);
 
     /** After this many rounds the list is read from its start again, since a shard or the adapter may have been restored. */
     private static final int ROUNDS_PER_CURSOR = 60;

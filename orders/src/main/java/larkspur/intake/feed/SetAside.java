@@ -57,30 +57,34 @@ final class SetAside {
 
     /** Stands in for the time of the oldest event once that has gone. Each round of retries then {@linkplain #fill finds} any older one. */
     static long firstTime(Transaction tx) {
-        long[] at = {0};
-        Tables.FEED_NOTES.scan(tx, PREFIX, ByteString.EMPTY, (_, note) -> {
-            if (note.getEventsCount() > 0) {
-                at[0] = note.getEvents(0).getAt();
-            }
-            return at[0] == 0;
+        long[] at = {Long.MAX_VALUE};
+        Tables.FEED_NOTES.scan(tx, PREFIX, ByteString.EMPTY, (key, _) -> {
+            at[0] = timeIn(tx, key);
+            return at[0] == Long.MAX_VALUE;
         });
-        return at[0];
+        return Math.min(at[0], tx.wallMillis());
+    }
+
+    /** A scan still shows the events that its transaction has removed, so this reads the row again. */
+    private static long timeIn(Transaction tx, ByteString key) {
+        FeedNote note = Tables.FEED_NOTES.getOrEmpty(tx, key);
+        return note.getEventsCount() == 0 ? Long.MAX_VALUE : note.getEvents(0).getAt();
     }
 
     /** Adds whole orders' events, from one order's key on. */
     static void fill(Transaction tx, FeedBounds.Builder bounds, FeedPage.Builder page, ByteString from) {
         int[] bytes = {0};
-        Tables.FEED_NOTES.scan(tx, PREFIX, PREFIX.concat(from), (_, note) -> {
+        Tables.FEED_NOTES.scan(tx, PREFIX, PREFIX.concat(from), (key, note) -> {
             page.setMore(page.getEventsCount() > 0
                     && (page.getEventsCount() + note.getEventsCount() > FeedOutbox.MOST_EVENTS
                             || bytes[0] >= FeedOutbox.MOST_BYTES));
             if (!page.getMore()) {
                 page.addAllEvents(note.getEventsList());
                 bytes[0] += note.getSerializedSize();
+                bounds.setAsideSince(Math.min(bounds.getAsideSince(), timeIn(tx, key)));
             }
             return !page.getMore();
         });
-        page.getEventsList().forEach(event -> bounds.setAsideSince(Math.min(bounds.getAsideSince(), event.getAt())));
     }
 
     static void discard(Transaction tx) {

@@ -18,6 +18,8 @@ import larkspur.intake.v1.FeedEvent;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The feed's ids and its age mislead nobody. */
@@ -78,18 +80,19 @@ class MisleadingFeedTest {
         assertThat(EventIds.of(second)).isNotEqualTo(EventIds.of(first));
     }
 
-    @Test
-    void theFeedIsNoFurtherBehindThanItsOldestEvent() {
+    @ParameterizedTest
+    @CsvSource({"customer-1, customer-2", "customer-2, customer-1"})
+    void theFeedIsNoFurtherBehindThanItsOldestEvent(String first, String second) {
         Duration behind = Shop.outcome(SMALL, receiver, shop -> {
-            receiver.refusedCustomers.addAll(List.of("customer-1", "customer-2"));
-            shop.ask(shop.world.shoppers.newOrder("customer-1"));
+            receiver.refusedCustomers.addAll(List.of(first, second));
+            shop.ask(shop.world.shoppers.newOrder(first));
             shop.idle(300);
             long eventsOfAnOrder = shop.get("/v1/cluster").at("/feed/events").asLong();
             assertThat(eventsOfAnOrder).isPositive();
-            shop.ask(shop.world.shoppers.newOrder("customer-2"));
+            shop.ask(shop.world.shoppers.newOrder(second));
             shop.idle(5);
 
-            receiver.refusedCustomers.remove("customer-1");
+            receiver.refusedCustomers.remove(first);
             shop.idle(70);
 
             JsonNode feed = shop.get("/v1/cluster").required("feed");

@@ -80,7 +80,7 @@ class MisleadingHealthReportTest {
         });
     }
 
-    /** A minute of the report's status, after five minutes in which that list has had an empty object for its body. */
+    /** Two minutes of the report's status, from 12 s after that list first had an empty object for its body. */
     private static List<String> reportsWhileTheListAnswers(int status) {
         AtomicBoolean failing = new AtomicBoolean();
         AtomicInteger failures = new AtomicInteger();
@@ -101,12 +101,12 @@ class MisleadingHealthReportTest {
         return Shop.outcome(PLAN, unreadableList, shop -> {
             beginAtAnAllClear(shop);
             failing.set(true);
-            shop.idle(300);
-            assertThat(failures.get()).isGreaterThan(1);
+            shop.world.simulation.runUntil(() -> failures.get() > 0, Duration.ofMinutes(2));
+            shop.idle(12);
             List<String> shown = new ArrayList<>();
-            for (int look = 0; look < 12; look++) {
+            for (int look = 0; look < 120; look++) {
                 shown.add(shop.get("/v1/health").required("status").asString());
-                shop.idle(5);
+                shop.idle(1);
             }
             failing.set(false);
             return shown;
