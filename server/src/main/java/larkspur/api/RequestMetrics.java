@@ -113,6 +113,9 @@ final class RequestMetrics {
             if (recent != null) {
                 recent.record(startNanos, nowNanos);
             }
+            if (accepts.equals(recent)) {
+                loop.load().noteAccept(nowNanos - startNanos);
+            }
         }
 
         void addTo(HistogramSnapshot.Builder all) {

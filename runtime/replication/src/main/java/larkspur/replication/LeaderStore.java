@@ -16,6 +16,7 @@ import larkspur.platform.Network;
 import larkspur.platform.RequestCounts;
 import larkspur.replication.v1.ColdStart;
 import larkspur.replication.v1.Fork;
+import larkspur.replication.v1.LoadReport;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
@@ -82,7 +83,7 @@ final class LeaderStore implements Store {
     private boolean held;
     private long leftInPulseBytes;
     private boolean shortOfDisk;
-    private boolean strainsAFollower;
+    private List<LoadReport> followerLoads = List.of();
     private Room room = Room.ROOM_ENOUGH;
     private Standing standing = Standing.CHECKED;
     private boolean deposed;
@@ -286,11 +287,16 @@ final class LeaderStore implements Store {
 
     @Override
     public boolean strainsAFollower() {
-        return strainsAFollower;
+        return followerLoads.stream().anyMatch(LoadReport::getStrained);
     }
 
-    void setStrainsAFollower(boolean now) {
-        strainsAFollower = now;
+    @Override
+    public boolean slowsAFollower() {
+        return followerLoads.stream().anyMatch(LoadReport::getSlowAccepts);
+    }
+
+    void setFollowerLoads(List<LoadReport> reports) {
+        followerLoads = reports;
     }
 
     /** @param now the room that the group has */

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import larkspur.replication.v1.LoadReport;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
@@ -112,9 +111,9 @@ final class LeaderTerm {
     void noteRoom(DiskPressure own) {
         if (store != null) {
             store.setRoom(followers.room(own.room(), own.isShort()), own);
-            store.setStrainsAFollower(followers.nodes().stream()
-                    .anyMatch(node ->
-                            loads.of(node).filter(LoadReport::getStrained).isPresent()));
+            store.setFollowerLoads(followers.nodes().stream()
+                    .flatMap(node -> loads.of(node).stream())
+                    .toList());
         }
     }
 

@@ -121,6 +121,7 @@ final class NodeLoads {
                 .setLinkMillis(linkMillis)
                 .setWorstMillis((int) delays.reachedBy(0))
                 .setBestMillis((int) delays.reachedBy(1))
+                .setSlowAccepts(monitor.hasSlowAccepts())
                 .setStrained(monitor.isStrained())
                 .setStolenShare((float) monitor.stolenShare())
                 .setResting(resting)

@@ -129,6 +129,9 @@ public interface Store {
     /** Whether a follower's node is {@linkplain larkspur.platform.LoadMonitor#isStrained strained}. It pays for a part of each write. */
     boolean strainsAFollower();
 
+    /** The same for one that {@linkplain larkspur.platform.LoadMonitor#hasSlowAccepts has slow accepts}. */
+    boolean slowsAFollower();
+
     /**
      * Whether the group is known to go on from its latest data. Until it is, its members don't change, and its writes are undone if disks with later
      * data turn up.

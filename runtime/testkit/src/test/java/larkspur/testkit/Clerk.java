@@ -113,6 +113,10 @@ final class Clerk implements Store.Leader {
         return store.strainsAFollower();
     }
 
+    boolean slowsAFollower() {
+        return store.slowsAFollower();
+    }
+
     boolean isDeposed() {
         return deposed;
     }

@@ -100,6 +100,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean slowsAFollower() {
+        return inner.slowsAFollower();
+    }
+
+    @Override
     public boolean isShortOfDisk() {
         return inner.isShortOfDisk();
     }

@@ -125,6 +125,7 @@ final class WaitingCalls {
             polling = false;
             catchUp.stalled(loop.load().longestRecentTurn());
             catchUp.strained(store.isStrained());
+            catchUp.acceptsAreSlow(store.hasSlowAccepts());
             catchUp.polled(
                     setAt,
                     loop.nanoTime(),

@@ -39,6 +39,14 @@ public final class CatchUp {
 
     private static final double FULL_BRAKE = 0.75;
 
+    /** While accepts are slow, a ceiling on an outage's extra falls by the first part in a second. Otherwise it rises by the second. */
+    private static final double CEILING_FALL = 0.4;
+
+    private static final double CEILING_RISE = 0.08;
+
+    /** As a part of the new calls. Accepts may be slow for other reasons, and every order of the outage is waiting too. */
+    private static final double LOWEST_CEILING = 1 / 3.0;
+
     /** An extra that is not used is halved in 7 s. */
     private static final double FADE = 0.1;
 
@@ -74,6 +82,8 @@ public final class CatchUp {
 
     private boolean stalls;
     private boolean strained;
+    private boolean slowAccepts;
+    private double ceilingPerSecond = MOST_EXTRA_PER_SECOND;
     private long polledAt;
     private long lastSetAt;
     /** What a new leader finds may be an outage's. */
@@ -116,6 +126,11 @@ public final class CatchUp {
         strained = now;
     }
 
+    /** Whether the accepts of a node that bears the cost are missing their limit. */
+    public void acceptsAreSlow(boolean now) {
+        slowAccepts = now;
+    }
+
     /** Calls are waiting for a provider that is down. */
     public void outage() {
         sawOutage = true;
@@ -126,6 +141,7 @@ public final class CatchUp {
     public void caughtUp() {
         sawOutage = false;
         afterOutage = false;
+        ceilingPerSecond = MOST_EXTRA_PER_SECOND;
     }
 
     /** A timer has run, as one does every few milliseconds while calls wait. */
@@ -165,10 +181,19 @@ public final class CatchUp {
         double least = Math.max(
                 floorPerSecond(stores) - joinsPerSecond,
                 joinsPerSecond * (afterOutage && holdsBack ? GROWING : SHRINKING));
-        extraPerSecond = Math.max(least, Math.min(extraPerSecond, MOST_EXTRA_PER_SECOND));
+        moveCeiling(newPerSecond, least, seconds);
+        extraPerSecond = Math.max(least, Math.min(extraPerSecond, ceilingPerSecond));
         double alwaysPerSecond = Math.min(extraPerSecond, Math.max(0, least));
         credit = Math.min(
                 mostCredit, credit + (alwaysPerSecond + unbraked * (extraPerSecond - alwaysPerSecond)) * seconds);
+    }
+
+    private void moveCeiling(double newPerSecond, double least, double seconds) {
+        double moved = slowAccepts && afterOutage
+                ? Math.min(ceilingPerSecond, extraPerSecond) * StrictMath.exp(-CEILING_FALL * seconds)
+                : ceilingPerSecond * StrictMath.exp(CEILING_RISE * seconds);
+        double lowest = Math.max(LOWEST_CEILING * newPerSecond, least);
+        ceilingPerSecond = Math.min(MOST_EXTRA_PER_SECOND, Math.max(lowest, moved));
     }
 
     private double floorPerSecond(int stores) {

@@ -79,6 +79,39 @@ class CatchUpTest {
     }
 
     @Test
+    void aBacklogKeepsToThePaceThatAcceptsBear() {
+        Node node = new Node(2000, 6000);
+        node.overtaking = true;
+        node.run(10);
+
+        int slowSeconds = 0;
+        double drained = 0;
+        for (int second = 0; second < 120; second++) {
+            boolean slow = node.busyShare > 0.58;
+            slowSeconds += slow ? 1 : 0;
+            node.catchUp.acceptsAreSlow(slow);
+            drained += node.run(1);
+        }
+
+        assertThat(slowSeconds).isLessThan(30);
+        assertThat(drained / 120).as("where 1,480 would fit").isGreaterThan(1000);
+    }
+
+    @Test
+    void acceptsThatStaySlowLeaveABacklogAThirdOfItsGrowth() {
+        Node node = new Node(2100, 8000);
+        node.overtaking = true;
+        node.run(10);
+        node.catchUp.acceptsAreSlow(true);
+        node.run(10);
+        assertThat(node.run(30)).isBetween(680.0, 720.0);
+
+        node.catchUp.acceptsAreSlow(false);
+        node.run(20);
+        assertThat(node.run(5)).isGreaterThan(2800);
+    }
+
+    @Test
     void ordersThatAreTurnedAwayMakeNoRoomForTheBacklog() {
         Node node = new Node(400, 1500);
         node.overtaking = true;
