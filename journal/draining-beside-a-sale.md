@@ -87,5 +87,5 @@ Applied to all queues, it made the model's pace swing, and halved it. So it coun
 
 ## Where it stands
 
-The product has the pace in bold, without the limit on delay. The rest of this section is about that run on one machine. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.
+[The pace has since learnt to give way to slow accepts and to refusals](what-a-sale-leaves.md). The product has the pace in bold, without the limit on delay. The rest of this section is about that run on one machine. The drain is a little shorter than the outage, and the median second holds the limit. Of the 11 seconds that missed it, seven reached 54 to 71 ms, which fits a collection. Two at the start of the drain and two in its middle reached 139 to 235 ms, and were not traced.
 The first 6 s still go to a probe and the gate's ramp. The first second of the outage misses the limit too, in code that is not compiled yet.

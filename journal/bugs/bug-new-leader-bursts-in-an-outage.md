@@ -35,4 +35,4 @@ Six nodes offer a returning provider 25 calls a second each, and the one in `Cap
 | 4 only as the floor while a 429 may be an order's own | Fails | Pass |
 | 4 for both | Passes | Pass |
 
-The last was not kept. A rate climbs by 12% in 100 ms, so by that sum every ordinary drain would begin 1.6 s later. And it only fits the number to this test, since the first rates still add up with the nodes. A fix needs the nodes to share one first rate.
+The last was not kept. A rate climbs by 12% in 100 ms, so by that sum every ordinary drain would begin 1.6 s later. And it only fits the number to this test, since the first rates still add up with the nodes. A fix needs the nodes to share one first rate. [That case has since been fixed](small-provider-is-overrun.md), and smaller ones have not.
