@@ -43,3 +43,10 @@ The same can't be done for a refund. All its tries share one idempotency key at 
 | **Follow Stripe's list of refunds, and name the order among the returned refunds** | Chosen. Every recovery reads that list and looks its orders up, so no node had to change, and release 0.6.0 does so too. The entry's refund is `lost`, which fails none |
 
 It costs one more reading of each of Stripe's two lists a minute, and one request for every hundred refunds. An order is still looked up before its next refund, for adapters that name none.
+
+## The storm's two orders
+
+One storm with the nodes and the Stripe adapter restored broke a rule for 2 of 353 orders, and kept no logs. The same seed was played again with each order's calls printed, and broke none for 372, since its timing is real. So the two were not traced, but the rules that they broke narrow them down.
+
+- One broke only `refund kept`: a refund had got 202 and was missing from its order. Its rule `refunds` held, so Stripe had no such refund either. Only its note existed, in the span that both restores gave up.
+- One broke only `feed ending`: the feed had told another ending. A cancellation or a timeout whose only record is such a note does that.
