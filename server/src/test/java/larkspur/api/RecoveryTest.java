@@ -29,6 +29,7 @@ class RecoveryTest {
                 .containsOnly(RecoverShard.newBuilder()
                         .setStart(true)
                         .setTakeOver(true)
+                        .setBy("operator")
                         .build());
     }
 

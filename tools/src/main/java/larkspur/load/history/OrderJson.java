@@ -321,7 +321,7 @@ public final class OrderJson {
             while (nextField(in)) {
                 switch (in.currentName()) {
                     case "outcome" -> outcome = text(in);
-                    case "at" -> at = in.currentToken() == JsonToken.VALUE_NULL ? "" : text(in);
+                    case "at" -> at = text(in);
                     default -> in.skipChildren();
                 }
             }
