@@ -25,7 +25,8 @@ ROUTES = {
     "cluster": ("GET", "/v1/cluster"),
 }
 # For each node: its connections, and the requests that each may have open.
-SHAPES = {"h2": (64, 256), "h1": (1000, 1)}
+# The small shapes keep a node full and make no queue, which shows its capacity. Only `wide` has room for several times that in refusals.
+SHAPES = {"h2": (64, 256), "wide": (64, 2048), "h1": (5000, 1), "small": (16, 128), "small-h1": (400, 1)}
 FIRST_ORDERS_S = 4
 WINDOW_S = 5
 
@@ -53,7 +54,7 @@ class Crowd:
             command = ["h2load", f"--input-file={urls}", f"--log-file={log}", f"--duration={seconds}", f"--clients={connections}"]
             command += [f"--max-concurrent-streams={streams}", f"--rps={int(rate) / len(cluster.all) / connections}"]
             command += [f"--header=:method: {method}", f"--header=authorization: Bearer {cluster.operator_key}"]
-            self.processes.append(cluster.spawn("crowd", command + ["--h1"] * (protocol == "h1")))
+            self.processes.append(cluster.spawn("crowd", command + ["--h1"] * protocol.endswith("h1")))
 
     def line(self) -> str:
         """Waits for the crowd's end."""

@@ -52,7 +52,7 @@ class Stage:
         self.orders = ThreadPoolExecutor(1).submit(crowds.first_orders, self.cluster, self.began)
 
     def crowd(self, words: str) -> None:
-        """ROUTE,R,S[,h1]: R more requests a second for S seconds, whatever the answers. It follows `gather`, and crowds.py has the routes."""
+        """ROUTE,R,S[,SHAPE]: R more requests a second for S seconds, whatever the answers. It follows `gather`, and crowds.py has the routes and shapes."""
         if not self.orders:
             raise OSError("a crowd needs an earlier event `gather`")
         self.crowds.append(crowds.Crowd(self.cluster, self.orders.result(), words, round(time.time() - self.began)))

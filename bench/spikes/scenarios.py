@@ -20,11 +20,12 @@ class Scenario:
 
 
 def crowd_of(route: str, rate: int, protocol: str = "h2") -> Scenario:
-    """The hogs halve the capacity, so that the crowd and the load need fewer cores than the nodes have."""
+    """The hogs halve the capacity, so that the crowd and the load need fewer cores than the nodes have. A small crowd first shows that capacity."""
+    small, large = ("small-h1", "h1") if protocol == "h1" else ("small", "wide")
     return Scenario(
         f"Beside a sale on half cores, {rate:,} more requests a second ask for `{route}` over {protocol}, whatever they are told.",
         "0:rate=1000 8:gather 14:rate=2500 19:rate=4500 32:rate=3000 34:hog=0,1,2 38:warm "
-        f"43:crowd={route},{rate},25,{protocol} 68:mark 78:end",
+        f"38:crowd={route},{rate},10,{small} 50:crowd={route},{rate},20,{large} 70:mark 73:mark 78:end",
     )
 
 
@@ -60,9 +61,9 @@ SCENARIOS = {
         nodes=1,
         reads_per_order=30,
     ),
-    "reads": crowd_of("read", 150_000),
+    "reads": crowd_of("read", 200_000),
     "lists": crowd_of("list", 100_000),
-    "replays": crowd_of("replay", 100_000),
+    "replays": crowd_of("replay", 40_000),
     "passes": crowd_of("pass", 100_000),
     "reads-h1": crowd_of("read", 100_000, "h1"),
     "nginx": Scenario(
