@@ -236,6 +236,7 @@ public final class HttpApi implements HttpHandler {
             exchange.vouch();
         }
         RequestQueue.Lane lane = requireNonNull((guard.hasKey(call) ? lanesOfKeys : lanesOfTokens).get(route));
+        exchange.noteCrowd(lane.isCrowded());
         return () -> lane.submit(new Arrival(exchange, call, route, isChecked));
     }
 

@@ -63,7 +63,8 @@ public final class RequestQueue {
         void refuse();
     }
 
-    private record Waiting(Request request, int sender, int bytes, long cameNanos) {}
+    /** @param behindNanos how long it may have waited before it was read */
+    private record Waiting(Request request, int sender, int bytes, long cameNanos, long behindNanos) {}
 
     private final Loop loop;
     private final LoadMonitor load;
@@ -96,7 +97,7 @@ public final class RequestQueue {
     }
 
     /**
-     * How far behind the lane of the request in hand is. It is zero for a heavy request, since a crowd of those says nothing of the room
+     * How far behind the lane of the request in hand is, or its socket was. It is zero for a heavy request, since a crowd of those says nothing of the room
      * for ordinary ones.
      */
     public long lagNanos() {
@@ -162,6 +163,11 @@ public final class RequestQueue {
             heavy = new Line(1, patienceNanos, true);
         }
 
+        /** Whether it is refusing requests in numbers. */
+        public boolean isCrowded() {
+            return ordinary.isCrowded() || heavy.isCrowded();
+        }
+
         /** Serves or refuses the request, now or later. */
         public void submit(Request request) {
             if (servesAtOnce(request)) {
@@ -170,7 +176,8 @@ public final class RequestQueue {
             int sender = request.sender() + ordinary.holder.hashCode();
             int bytes = request.bytes();
             boolean isHeavy = bytes > HEAVY_BYTES || waitingBytes.get(sender) > HEAVY_CUSTOMERS_BYTES;
-            (isHeavy ? heavy : ordinary).add(new Waiting(request, sender, bytes, loop.recentNanos()));
+            long now = loop.recentNanos();
+(isHeavy ? heavy : ordinary).add(new Waiting(request, sender, bytes, now, load.behindNanos(now)));
         }
     }
 
@@ -203,7 +210,6 @@ public final class RequestQueue {
             request.request.beginWaiting();
             if (waiting.isEmpty()) {
                 startNanos = Math.max(startNanos, virtualNanos);
-                refusedShare = request.cameNanos - refusedNanos < PEACE_NANOS ? refusedShare : 0;
                 waitingLines.add(this);
             }
             waiting.addLast(request);
@@ -212,6 +218,10 @@ public final class RequestQueue {
                 sliceEndedNanos = request.cameNanos;
                 loop.execute(slice);
             }
+        }
+
+        boolean isCrowded() {
+            return refusedShare > REFUSED_IN_A_CROWD && loop.recentNanos() - refusedNanos < PEACE_NANOS;
         }
 
         boolean hasOverdue(long now) {
@@ -224,12 +234,12 @@ public final class RequestQueue {
          */
         long serveOne(long now) {
             long oldestNanos = waiting.getFirst().cameNanos;
-            Waiting next = take(refusedShare <= REFUSED_IN_A_CROWD);
+            Waiting next = take(!isCrowded());
             if (next.request.isGone() || now - next.cameNanos >= patienceNanos) {
                 refuse(next, now);
             } else {
                 refusedShare -= refusedShare / RECENT_REQUESTS;
-                lagNanos = isHeavy ? 0 : now - oldestNanos;
+                lagNanos = isHeavy ? 0 : Math.max(now - oldestNanos, next.behindNanos);
                 next.request.serve(now - next.cameNanos);
                 lagNanos = 0;
             }
@@ -249,6 +259,7 @@ public final class RequestQueue {
         }
 
         void refuse(Waiting request, long now) {
+            refusedShare = now - refusedNanos < PEACE_NANOS ? refusedShare : 0;
             refusedShare += (1 - refusedShare) / RECENT_REQUESTS;
             refusedNanos = now;
             request.request.refuse();

@@ -52,6 +52,9 @@ public interface Exchange {
         return false;
     }
 
+    /** Says whether requests like this one are being turned away. A connection that brings only such is read after the others. */
+    default void noteCrowd(boolean isPartOfOne) {}
+
     /** Closes the whole connection, abandoning every exchange on it. */
     void closeConnection();
 }

@@ -257,6 +257,11 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
         }
 
         @Override
+        public void noteCrowd(boolean isPartOfOne) {
+            inflow.noteCrowd(isPartOfOne);
+        }
+
+        @Override
         void writeWhole(int status, Headers headers, int length, byte[] body) {
             // The stream's end marks the body's. Without a length, one head is like the next and costs both sides less.
             Headers all = length > body.length

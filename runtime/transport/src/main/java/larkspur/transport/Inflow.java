@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,6 +9,14 @@ import io.netty.channel.nio.AbstractNioChannel;
 /** Decides when a socket is read. A quiet one wakes the loop, and a busy one is left to the {@link Poller}. */
 final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket {
 
+    /** A hundred requests or so. The loop reads all sockets that wake it in one turn, so many such would make that turn long. */
+    private static final int BULK_BYTES = 8 << 10;
+
+    /** A crowd's requests come in waves, as its refusals do. */
+    private static final long BULK_MEMORY_NANOS = 3_000_000_000L;
+
+    private static final long OUTSIDE_CROWD_NANOS = 500_000_000;
+
     private final NettyLoop loop;
     private final Channel channel;
     private final Poller.Kind kind;
@@ -15,6 +24,9 @@ final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket
     private boolean paused;
     private boolean gotInput;
     private long wokenAtNanos;
+    private long bulkUntilNanos;
+    private boolean inCrowd;
+    private long outsideCrowdNanos;
 
     /** Installs itself. */
     Inflow(NettyLoop loop, Channel channel, Poller.Kind kind) {
@@ -22,6 +34,8 @@ final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket
         this.channel = channel;
         this.kind = kind;
         this.wokenAtNanos = loop.nanoTime() - loop.pollingPeriodNanos();
+        this.bulkUntilNanos = wokenAtNanos;
+        this.outsideCrowdNanos = wokenAtNanos;
         channel.pipeline().addLast(this);
     }
 
@@ -33,6 +47,9 @@ final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket
     @Override
     public void channelRead(ChannelHandlerContext ctx, Object bytes) {
         gotInput = true;
+        if (kind == Poller.Kind.REQUESTS && bytes instanceof ByteBuf buffer && buffer.readableBytes() >= BULK_BYTES) {
+            bulkUntilNanos = loop.recentNanos() + BULK_MEMORY_NANOS;
+        }
         ctx.fireChannelRead(bytes);
     }
 
@@ -40,7 +57,8 @@ final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket
     public void channelReadComplete(ChannelHandlerContext ctx) {
         if (!polling) {
             long now = loop.nanoTime();
-            if (now - wokenAtNanos < loop.pollingPeriodNanos()) {
+            long periodNanos = loop.pollingPeriodNanos();
+            if (now - wokenAtNanos < periodNanos || (periodNanos > 0 && expectsMore())) {
                 setPolling(true);
                 loop.poller().add(this);
             }
@@ -52,6 +70,24 @@ final class Inflow extends ChannelInboundHandlerAdapter implements Poller.Socket
     @Override
     public Poller.Kind kind() {
         return kind;
+    }
+
+    @Override
+    public boolean expectsMore() {
+        return channel.isOpen() && loop.recentNanos() - bulkUntilNanos < 0;
+    }
+
+    /** A request has come. One that is no part of a crowd gives the socket its usual turn for a while. */
+    void noteCrowd(boolean isPartOfOne) {
+        inCrowd = isPartOfOne;
+        if (!isPartOfOne) {
+            outsideCrowdNanos = loop.recentNanos();
+        }
+    }
+
+    @Override
+    public boolean isInCrowd() {
+        return inCrowd && loop.recentNanos() - outsideCrowdNanos > OUTSIDE_CROWD_NANOS;
     }
 
     @Override

@@ -27,6 +27,9 @@ final class Poller {
     /** Clients take turns with one buffer each. A provider has more, since its answers end work and many clients may be waiting. */
     private static final int MOST_ANSWER_READS_IN_A_ROW = 16;
 
+    /** Many sockets that are due in each tick must not shut a backlogged one out. */
+    private static final int MOST_READS_PAST_BACKLOG = 16;
+
     /** Commits wait for a tick's reading, here and on the peers that tick in step. */
     private static final double MOST_OF_A_PERIOD = 0.5;
 
@@ -54,6 +57,16 @@ final class Poller {
         /** Reads and handles one buffer. */
         Read read();
 
+        /** Whether it has lately brought so much at once that it had better stay polled, though it brings nothing now. */
+        default boolean expectsMore() {
+            return false;
+        }
+
+        /** Whether all that it has lately brought is of a kind that the node is turning away. */
+        default boolean isInCrowd() {
+            return false;
+        }
+
         /** The socket must wake the loop from now on. */
         void stopPolling();
     }
@@ -66,6 +79,14 @@ final class Poller {
     /** With the time since which each has been due. */
     private final SequencedMap<Socket, Long> due = new LinkedHashMap<>();
 
+    /**
+     * A crowd's sockets that have filled a buffer since they were last read to their end. They are read after the others, and their lag
+     * is theirs alone.
+     */
+    private final SequencedMap<Socket, Long> backlogged = new LinkedHashMap<>();
+
+    private int readsPastBacklog;
+    private long readUpToNanos;
     private int readsInARow;
     private long requestNanos;
     private long selectedNanos;
@@ -76,6 +97,7 @@ final class Poller {
         this.loop = loop;
         this.ticker = ticker;
         this.selectedNanos = loop.nanoTime();
+        this.readUpToNanos = selectedNanos;
         this.polling = ticker.job(Ticker.Phase.READ, this::onTick);
     }
 
@@ -93,7 +115,7 @@ final class Poller {
     /** The loop is about to look at the sockets that wake it. While none is polled, those are all. */
     void beforeSelecting() {
         if (polled.isEmpty()) {
-            loop.load().hasReadUpTo(selectedNanos);
+            hasReadUpTo(selectedNanos);
         }
         selectedNanos = loop.nanoTime();
     }
@@ -109,7 +131,7 @@ final class Poller {
         }
         makeDue(Kind.REQUESTS);
         long endNanos = loop.nanoTime() + budgetNanos;
-        while (!due.isEmpty() && loop.nanoTime() - endNanos < 0) {
+        while (hasDue() && loop.nanoTime() - endNanos < 0) {
             readNext();
         }
         reportProgress();
@@ -134,24 +156,33 @@ final class Poller {
         for (long since : due.values()) {
             oldest = since - oldest < 0 ? since : oldest;
         }
-        loop.load().hasReadUpTo(oldest);
+        hasReadUpTo(oldest);
+    }
+
+    private void hasReadUpTo(long nanos) {
+        readUpToNanos = nanos;
+        loop.load().hasReadUpTo(nanos);
+    }
+
+    private boolean hasDue() {
+        return !due.isEmpty() || !backlogged.isEmpty();
     }
 
     private void makeDue(Kind kind) {
         Long now = loop.recentNanos();
         for (Socket each : polled) {
-            if (each.kind() == kind) {
+            if (each.kind() == kind && !backlogged.containsKey(each)) {
                 due.putIfAbsent(each, now);
             }
         }
     }
 
     private void readOnLater() {
-        if (!readingOn && !due.isEmpty()) {
+        if (!readingOn && hasDue()) {
             readingOn = true;
             loop.execute(() -> {
                 readingOn = false;
-                if (!due.isEmpty()) {
+                if (hasDue()) {
                     readNext();
                 }
                 readOnLater();
@@ -160,23 +191,35 @@ final class Poller {
     }
 
     private void readNext() {
-        Map.Entry<Socket, Long> first = due.firstEntry();
+        boolean fromBacklog = !backlogged.isEmpty() && (due.isEmpty() || readsPastBacklog >= MOST_READS_PAST_BACKLOG);
+        readsPastBacklog = fromBacklog || backlogged.isEmpty() ? 0 : readsPastBacklog + 1;
+        SequencedMap<Socket, Long> from = fromBacklog ? backlogged : due;
+        Map.Entry<Socket, Long> first = from.firstEntry();
         Socket next = first.getKey();
-        long startNanos = loop.nanoTime();
-        Read read = next.read();
-        if (next.kind() == Kind.REQUESTS) {
-            requestNanos += loop.nanoTime() - startNanos;
-        }
-        if (read == Read.NOTHING || periodNanos() == 0) {
+        Read read = next.kind() == Kind.REQUESTS ? readRequests(next, first.getValue()) : next.read();
+        if ((read == Read.NOTHING && !next.expectsMore()) || periodNanos() == 0) {
             polled.remove(next);
             next.stopPolling();
         }
         if (read != Read.PART) {
-            due.remove(next);
+            from.remove(next);
             readsInARow = 0;
-        } else if (next.kind() == Kind.REQUESTS || ++readsInARow == MOST_ANSWER_READS_IN_A_ROW) {
+        } else if (next.kind() == Kind.REQUESTS) {
+            from.remove(next);
+            (next.isInCrowd() ? backlogged : due).putLast(next, first.getValue());
+        } else if (++readsInARow == MOST_ANSWER_READS_IN_A_ROW) {
             due.putLast(next, first.getValue());
             readsInARow = 0;
         }
+    }
+
+    /** Meanwhile the loop counts as far behind as this socket is. */
+    private Read readRequests(Socket socket, long dueSinceNanos) {
+        long startNanos = loop.nanoTime();
+        loop.load().hasReadUpTo(dueSinceNanos - readUpToNanos < 0 ? dueSinceNanos : readUpToNanos);
+        Read read = socket.read();
+        loop.load().hasReadUpTo(readUpToNanos);
+        requestNanos += loop.nanoTime() - startNanos;
+        return read;
     }
 }

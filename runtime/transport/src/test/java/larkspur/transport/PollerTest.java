@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
 import larkspur.platform.Ticker;
@@ -19,6 +22,7 @@ class PollerTest {
     private final Ticker ticker = new Ticker(loop, () -> Duration.ofMillis(12));
     private final Poller poller = new Poller(loop, ticker);
     private final List<String> events = new ArrayList<>();
+    private final Map<String, Long> behindNanos = new HashMap<>();
     private final Ticker.Job sealing = ticker.job(Ticker.Phase.SEAL, () -> events.add("seal"));
 
     @Test
@@ -34,6 +38,21 @@ class PollerTest {
         poll(Poller.Kind.REQUESTS, 1, "other");
         run(1);
         assertThat(events).startsWith("read", "other");
+    }
+
+    @Test
+    void aCrowdsSocketsNeitherHoldUpAnotherNorMakeItSeemLate() {
+        IntStream.range(0, 50).forEach(_ -> poll(Poller.Kind.REQUESTS, 100, "crowd"));
+        loop.timePasses = true;
+        run(400);
+        events.clear();
+
+        poll(Poller.Kind.REQUESTS, 3, "other");
+        run(20);
+
+        assertThat(events).filteredOn("other"::equals).hasSize(3);
+        assertThat(behindNanos.get("other")).isLessThan(50_000_000);
+        assertThat(behindNanos.get("crowd")).isGreaterThan(300_000_000);
     }
 
     @Test
@@ -88,9 +107,15 @@ class PollerTest {
                     return Poller.Read.NOTHING;
                 }
                 events.add(event);
+                behindNanos.put(event, loop.load().behindNanos(loop.nanoTime()));
                 loop.workedNanos += Duration.ofMillis(2).toNanos();
                 sealing.request();
                 return --left == 0 ? Poller.Read.ALL : Poller.Read.PART;
+            }
+
+            @Override
+            public boolean isInCrowd() {
+                return event.equals("crowd");
             }
 
             @Override
@@ -115,6 +140,9 @@ class PollerTest {
     private final class WorkingLoop implements Loop {
         long workedNanos;
 
+        /** Each task then takes simulated time too, so that ticks come between them. */
+        boolean timePasses;
+
         @Override
         public long nanoTime() {
             return simulation.loop().nanoTime() + workedNanos;
@@ -127,7 +155,7 @@ class PollerTest {
 
         @Override
         public void execute(Runnable task) {
-            simulation.loop().execute(task);
+            simulation.loop().schedule(Duration.ofMillis(timePasses ? 2 : 0), task);
         }
 
         @Override
