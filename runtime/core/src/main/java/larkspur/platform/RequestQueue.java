@@ -177,7 +177,7 @@ public final class RequestQueue {
             int bytes = request.bytes();
             boolean isHeavy = bytes > HEAVY_BYTES || waitingBytes.get(sender) > HEAVY_CUSTOMERS_BYTES;
             long now = loop.recentNanos();
-(isHeavy ? heavy : ordinary).add(new Waiting(request, sender, bytes, now, load.behindNanos(now)));
+            (isHeavy ? heavy : ordinary).add(new Waiting(request, sender, bytes, now, load.behindNanos(now)));
         }
     }
 
