@@ -50,9 +50,6 @@ public final class HttpApi implements HttpHandler {
     /** How long a request may wait for the loop. With the 3 s that it may then wait for a leader, it is answered before a try is given up. */
     private static final Duration PATIENCE_IN_QUEUE = Duration.ofSeconds(2);
 
-    /** Against any other route that has a crowd. */
-    private static final int WEIGHT_OF_ORDERS = 2;
-
     private final Cluster cluster;
     private final MemoryBudget budget;
     private final Refusals refusals;
@@ -177,8 +174,7 @@ public final class HttpApi implements HttpHandler {
         this.router = new Router(routes);
         RequestQueue queue = cluster.queue();
         for (Route route : routes) {
-            lanesOfKeys.put(
-                    route, queue.newLane(route.access() == STOREFRONT ? WEIGHT_OF_ORDERS : 1, PATIENCE_IN_QUEUE));
+            lanesOfKeys.put(route, queue.newLane(1, PATIENCE_IN_QUEUE));
             lanesOfTokens.put(route, queue.newLane(1, PATIENCE_IN_QUEUE));
         }
     }
