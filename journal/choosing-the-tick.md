@@ -5,7 +5,7 @@
 With a fixed tick, an order at 6,250 a second cost about 120 µs plus 690 µs divided by the tick's milliseconds. So at 10 ms over a third of it went to ticks, while the p99 used under half of its limit.
 The period followed only the loop's own sleep, which misses what other threads, the kernel and the host take. The targets against release 0.6.0 were 0.8 of the CPU at 6,250 a second, and 20,000 a second within the limits on three cores.
 
-**The first rule reached 0.78 to 0.88 of the CPU. The highest rate was not raised.** Later changes have only been timed on lone nodes.
+**The first rule reached 0.78 to 0.88 of the CPU. The highest rate was not raised.** Later changes have only been timed on lone nodes, or not at all.
 
 ## What the first fixes had cost
 
@@ -100,6 +100,11 @@ A profile of one node at 3,500 a second on a busy machine, with ticks of 30 ms, 
 | The parallel collector | 0.97. In one climb it had 0.90 at 12,500 and held, with pauses no shorter, and one of 331 ms in overload | No |
 
 Without the prefetches and without a cache, a lone node of a2bab638 took 0.93 of release 0.6.0's loop, at 830 and at 2,000 orders a second.
+
+The present rule had one run of `bench/cost --rate 2200 --shards 1 --warm 130 --window 30 --verify` on a busy machine, in which one leader takes a sale's share. Its window held, with an accept median of 18 ms and a p99 of 34, and `verify` passed.
+Before the window those cold nodes, with no cache and with two cores for the load and simulators, left 49,500 orders unplaced. The build before these changes had started as badly there. A restart into a sale was not timed with the deeper inlining.
+
+Longer ticks uncovered [a fault in the gate's pacing](bugs/long-ticks-lost-a-throttled-rate.md).
 
 ## What failed
 
