@@ -18,6 +18,11 @@ import larkspur.spi.Transaction;
  * or unreadable is passed over, since a shard that has forked can only go on.
  */
 public final class FeedDivider implements Divider {
+    /** A scan begins by unpacking a block of each file, and those may be as large as an event. Reading so much takes a few milliseconds. */
+    private static final int BYTES_IN_A_SCAN = 8 << 20;
+
+    private static final int EVENTS_IN_A_SCAN = 1000;
+
     private final Rows rows;
     private final Half half;
 
@@ -34,7 +39,10 @@ public final class FeedDivider implements Divider {
 
     @Override
     public OptionalInt readAhead() {
-        OptionalInt[] size = {OptionalInt.empty()};
+        var read = new Object() {
+            int events;
+            int bytes;
+        };
         Tables.FEED_EVENTS.lenient().scan(rows, ByteString.EMPTY, next, (key, event) -> {
             if (FeedOutbox.isBlank(event)) {
                 earlierBlanks++;
@@ -42,10 +50,10 @@ public final class FeedDivider implements Divider {
                 others.put(key, event.getAt());
             }
             next = Bytes.next(key);
-            size[0] = OptionalInt.of(event.getSerializedSize());
-            return false;
+            read.bytes += event.getSerializedSize();
+            return ++read.events < EVENTS_IN_A_SCAN && read.bytes < BYTES_IN_A_SCAN;
         });
-        return size[0];
+        return read.events == 0 ? OptionalInt.empty() : OptionalInt.of(read.bytes);
     }
 
     @Override

@@ -14,9 +14,9 @@ public interface Divider {
     }
 
     /**
-     * Reads one more of the rows that {@link #divide} needs and that may be large, so that no turn of the loop reads them all.
+     * Reads a few more of the rows that {@link #divide} needs and that may be large, so that no turn of the loop reads them all.
      *
-     * @return the row's size, or nothing if none is left
+     * @return their size, or nothing if none is left
      */
     default OptionalInt readAhead() {
         return OptionalInt.empty();
