@@ -13,8 +13,10 @@ import larkspur.load.v1.Units;
 import larkspur.platform.Loop;
 import larkspur.replication.Limits;
 import larkspur.replication.Store;
+import larkspur.testkit.KnownFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Work must be bounded by its bytes, and not only by its count of orders. */
@@ -24,6 +26,7 @@ class UnboundedWorkTest {
     /** Finds the most that a leader reads of its rows without letting its node do anything else. */
     private static final class ReadsAtOnce implements Plant {
         long mostBytes;
+        long allBytes;
 
         @Override
         public Store store(Store store, Loop loop) {
@@ -50,6 +53,7 @@ class UnboundedWorkTest {
                         loop.execute(() -> bytes = 0);
                     }
                     bytes += more;
+                    allBytes += more;
                     mostBytes = Math.max(mostBytes, bytes);
                 }
             };
@@ -108,22 +112,37 @@ class UnboundedWorkTest {
     /** A step of a division reads about 1 MiB. */
     @Test
     void aSplitReadsLargeStuckOrdersInSteps() {
+        assertThat(splitLargeStuckOrders().mostBytes).isLessThan(3 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each half reads whole rows before it serves", withExceptions = KnownFailure.class)
+    void aSplitTakesNoLongerForLargeStuckOrders() {
+        long allBytes = splitLargeStuckOrders().allBytes;
+
+        KnownFailure.of(() -> assertThat(allBytes).isLessThan(3 << 20));
+    }
+
+    private static ReadsAtOnce splitLargeStuckOrders() {
         int orders = 400;
         ReadsAtOnce reads = new ReadsAtOnce();
-        long mostBytes = BeyondARestoreTest.outcome(plan(orders), reads, shop -> {
+        return BeyondARestoreTest.outcome(plan(orders), reads, shop -> {
             shop.fail("refuse authorize");
             shop.world.shoppers.customers().forEach(customer -> shop.ask(large(shop, customer, 250)));
             shop.await("/v1/cluster", status -> status.at("/backlog/stuck").asLong() == orders);
             shop.idle(70);
             reads.mostBytes = 0;
+            reads.allBytes = 0;
 
             shop.splitTo(2);
 
             assertThat(shop.backlog("stuck")).isEqualTo(orders);
-            return reads.mostBytes;
+            // What follows the script reads every order.
+            ReadsAtOnce inTheSplit = new ReadsAtOnce();
+            inTheSplit.mostBytes = reads.mostBytes;
+            inTheSplit.allBytes = reads.allBytes;
+            return inTheSplit;
         });
-
-        assertThat(mostBytes).isLessThan(3 << 20);
     }
 
     private static Plan plan(int customers) {
