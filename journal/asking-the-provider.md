@@ -50,3 +50,6 @@ One storm with the nodes and the Stripe adapter restored broke a rule for 2 of 3
 
 - One broke only `refund kept`: a refund had got 202 and was missing from its order. Its rule `refunds` held, so Stripe had no such refund either. Only its note existed, in the span that both restores gave up.
 - One broke only `feed ending`: the feed had told another ending. A cancellation or a timeout whose only record is such a note does that.
+
+Another seed broke `feed ending` for 1 of 417 orders, and that one was traced. Its challenge timed out after the dump, so it was rejected, and was then erased. The question that records a timeout only reads from Stripe, so it was lost with the adapter's rows, and Stripe shows just a cancelled intent.
+The recovery knew of the erasure and of no ending, and so cancelled the order. No money was at stake.
