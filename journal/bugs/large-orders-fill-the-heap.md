@@ -16,3 +16,4 @@ Their allowance was 128 MiB whatever the heap, and while the disk is behind they
 **Cost.** An ordinary order is charged once, as before. One that is shed in an overload is now charged and released too. A node with less than the usual heap makes more checkpoints in a sale. I measured neither.
 
 **Afterwards,** with heaps of 819 MiB, no node died under 1,500 or 3,000 callers each. In the first 20 s, up to 85% of ordinary orders got 503, and later about one in ten. In a run that shared its cores with another cluster, no node died either, but nearly no request was answered.
+Since large requests [wait apart](../request-queue.md), about one ordinary order in twenty got 503 in one run with the default heap, mostly as `unavailable`.
