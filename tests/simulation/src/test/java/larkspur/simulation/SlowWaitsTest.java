@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Limits;
 import larkspur.simulators.v1.Call;
@@ -51,6 +52,38 @@ class SlowWaitsTest {
         });
 
         assertThat(calls).endsWith("void", "authorize");
+    }
+
+    @Test
+    void voidsDoNotOutrunTheHoldsThatReplaceThem() {
+        int mostWithoutAHold = Shop.outcome(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':200}");
+            List<SeenOrder> waiting = Stream.generate(() -> WaitsTest.waiting(
+                            shop, nextCustomer(), "confirm", Duration.ofDays(30), "cancel"))
+                    .limit(60)
+                    .map(request -> shop.ask(request).getOrders(0))
+                    .toList();
+            shop.idle(3);
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0,'capacity':8}");
+            shop.idle(160);
+            int most = 0;
+            for (int seconds = 0; seconds < 60; seconds++) {
+                sellForASecond(shop);
+                int without = (int) waiting.stream()
+                        .filter(order -> executedFor(shop, order).getLast().equals("void"))
+                        .count();
+                most = Math.max(most, without);
+            }
+
+            shop.world.providers.put(PAYMENT, "settings", "{'capacity':0}");
+            shop.idle(60);
+            waiting.forEach(order -> WaitsTest.pass(shop, order));
+            shop.idle(60);
+            shop.awaitRest();
+            return most;
+        });
+
+        assertThat(mostWithoutAHold).isBetween(1, 15);
     }
 
     @Test
