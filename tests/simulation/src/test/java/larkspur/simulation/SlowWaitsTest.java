@@ -58,8 +58,8 @@ class SlowWaitsTest {
     void voidsDoNotOutrunTheHoldsThatReplaceThem() {
         int mostWithoutAHold = Shop.outcome(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':200}");
-            List<SeenOrder> waiting = Stream.generate(() -> WaitsTest.waiting(
-                            shop, nextCustomer(), "confirm", Duration.ofDays(30), "cancel"))
+            List<SeenOrder> waiting = Stream.generate(
+                            () -> WaitsTest.waiting(shop, nextCustomer(), "confirm", Duration.ofDays(30), "cancel"))
                     .limit(60)
                     .map(request -> shop.ask(request).getOrders(0))
                     .toList();

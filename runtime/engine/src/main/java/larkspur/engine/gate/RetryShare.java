@@ -18,6 +18,9 @@ final class RetryShare {
     private double credit;
     private long paidUntil;
 
+    /** Retries that only closed a key in doubt. Their next keys go as second tries, whose answers show whether they succeed. */
+    private long awaitedKeys;
+
     boolean allows(long now) {
         earn((now - paidUntil) * 1e-9 * PER_SECOND);
         paidUntil = now;
@@ -30,9 +33,12 @@ final class RetryShare {
 
     void settle(Lane lane, Result result) {
         boolean retry = lane == Lane.RETRY;
+        boolean nextKey =
+                lane == Lane.SECOND && awaitedKeys > 0 && (result == Result.ANSWERED || result == Result.FAILED);
+        awaitedKeys += retry && result == Result.LOOKED_UP ? 1 : nextKey ? -1 : 0;
         earn(
                 switch (result) {
-                    case ANSWERED -> retry ? PER_RETRY_ANSWER : PER_FIRST_ANSWER;
+                    case ANSWERED -> retry || nextKey ? PER_RETRY_ANSWER : PER_FIRST_ANSWER;
                     case THROTTLED, UNUSED -> retry ? 1 : 0;
                     case FAILED, LOOKED_UP -> 0;
                 });
