@@ -39,6 +39,8 @@ A model tester profiled the outage, and timed the first three changes on a quiet
 Those add up to about 0.93, and not to 0.85. **The tree as it stands was not timed against 0.6.0.** The one turn on a quiet machine gave no figures, since the bench had not followed a change of its helpers, and I had not rehearsed it again.
 Four shared cores can't carry three nodes beside the load. `experiments/drains/rounds` has the planned runs, and `switches.patch` their switches and counters. The plain command is `bench/spikes/drain --warm 35 --healthy 12 --outage 60 --after 72 --verify`, with and without `--steal 35,35,50`.
 
+One run of the tree on those four cores, at 1,100 orders a second, drained an outage of 25 s in 25 s. It refused nothing and passed `verify`, but its nodes were two thirds idle.
+
 ## What failed
 
 - **Braking by the followers' busy share, and on refusals** (`experiments/drains/by-busy-followers.patch`). The tester saw half of a drain take at least 1.09 times as long. A draining peer is busy by design, so its share is no sign of harm.

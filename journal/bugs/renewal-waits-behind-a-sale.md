@@ -8,7 +8,7 @@
 
 **Fix.** An authorization that replaces a hold is as urgent as its void, and urgent operations take turns, so the voids can't outrun them. If it must wait, it lies at the head of the queue of second tries, which earlier releases read too.
 
-**Test.** `SlowWaitsTest.aRenewalThatHasVoidedItsHoldGetsANewOneDuringASale` was an expected failure.
+**Test.** `SlowWaitsTest.aRenewalThatHasVoidedItsHoldGetsANewOneDuringASale` was an expected failure. In `voidsDoNotOutrunTheHoldsThatReplaceThem`, 33 of 60 orders were without a hold at once, and now at most 15 may be. The testers' scripts for this and for the timeouts pass on real processes.
 
 **Cost.** At a provider that is full, renewals share the urgent calls' three quarters of the rate. That includes an operator's replays of orders whose holds have expired.
 
