@@ -58,6 +58,10 @@ final class LeaderBalancer {
     private final Loop loop;
     private final NodeLoads loads;
     private final Rest rest;
+
+    /** A backlog makes groups look hot in turn, and they come back once it has moved on. */
+    private final Rest restFromParting;
+
     private int inherited;
     private long mayGiveAt;
     private long mayInheritAt;
@@ -73,6 +77,7 @@ final class LeaderBalancer {
         this.movedAt = mayGiveAt;
         this.invitedAt = mayGiveAt - SETTLING.toNanos();
         this.rest = new Rest(loop);
+        this.restFromParting = new Rest(loop);
     }
 
     void onHeartbeat(Collection<Replica> replicas) {
@@ -153,11 +158,13 @@ final class LeaderBalancer {
         if (loop.nanoTime() - movedAt < NodeLoads.LASTING.toNanos()) {
             return false;
         }
-        Optional<LoadEvener.Move> move = new LoadEvener(self, loads).choose(replicas);
+        Optional<LoadEvener.Move> move = new LoadEvener(self, loads).choose(replicas, restFromParting.isOver(1));
         move.ifPresent(chosen -> {
             chosen.replica().giveWayTo(chosen.heir());
             // The heir of a hot group may need this node for its lighter ones.
-            if (!chosen.partsHotGroups()) {
+            if (chosen.partsHotGroups()) {
+                restFromParting.begin(Double.POSITIVE_INFINITY);
+            } else {
                 rest.begin(loads.own().getRefusing() ? workOf(loads.own()) : Double.POSITIVE_INFINITY);
             }
             LOG.info(

@@ -27,7 +27,7 @@ record LoadEvener(int self, NodeLoads loads) {
     /** @param peak how busy the busier of the two nodes will be */
     record Move(Replica replica, int heir, double peak, boolean partsHotGroups) {}
 
-    Optional<Move> choose(Collection<Replica> replicas) {
+    Optional<Move> choose(Collection<Replica> replicas, boolean mayPart) {
         double busy = Math.min(loads.lastingBusyShare(), loads.own().getBusyShare());
         // A node that led nothing would stand idle beside peers that can barely carry its share.
         if (busy <= BUSY || replicas.isEmpty() || LeaderCounts.of(replicas).ledBy(self) < 2) {
@@ -35,12 +35,16 @@ record LoadEvener(int self, NodeLoads loads) {
         }
         LeaderCounts counts = LeaderCounts.of(replicas);
         Predicate<Replica> hot = hotAmong(replicas);
-        boolean leadsTwoHot = countLedBy(self, hot, replicas) > 1;
+        boolean leadsTwoHot = mayPart && countLedBy(self, hot, replicas) > 1;
         List<Move> moves = new ArrayList<>();
         for (Replica replica : counts.groups()) {
             for (int node : replica.possibleHeirs()) {
                 LoadReport peer = loads.of(node).orElse(null);
-                if (peer == null || peer.getRefusing() || NodeLoads.losesMoreCpu(peer, loads.own())) {
+                if (peer == null
+                        || peer.getRefusing()
+                        || peer.getResting()
+                        || !leadsItsOwn(node, counts)
+                        || NodeLoads.losesMoreCpu(peer, loads.own())) {
                     continue;
                 }
                 double cost = loads.costToHeir(replica, peer);
@@ -54,8 +58,6 @@ record LoadEvener(int self, NodeLoads loads) {
                                 || (!hot.test(replica)
                                         && servesMoreThere(peer, counts.ledBy(node), counts.ledBy(self))))
                         && cost > 0
-                        && !peer.getResting()
-                        && leadsItsOwn(node, counts)
                         && counts.sharedWith(node).isUnderHalf(node, 0);
                 if (parts || evens) {
                     moves.add(new Move(replica, node, peak, parts));

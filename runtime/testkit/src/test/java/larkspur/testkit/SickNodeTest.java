@@ -103,6 +103,30 @@ class SickNodeTest {
     }
 
     @Test
+    void aHotGroupDoesNotGoToANodeThatIsIdleBecauseItWasSlow() {
+        restNodeOne();
+        weightOfGroupZero = 9;
+        weightOfGroupThree = 9;
+        run(8);
+        assertThat(List.of(leaders.get(0), leaders.get(3))).containsExactlyInAnyOrder(0, 2);
+    }
+
+    @Test
+    void groupsThatAreHotInSpellsArePartedEverMoreRarely() {
+        int moves = 0;
+        for (int spell = 0; spell < 8; spell++) {
+            weightOfGroupZero = 3;
+            weightOfGroupThree = 3;
+            run(8);
+            moves += leaders.get(0).equals(leaders.get(3)) ? 0 : 1;
+            weightOfGroupZero = 1;
+            weightOfGroupThree = 1;
+            run(22);
+        }
+        assertThat(moves).isBetween(1, 3);
+    }
+
+    @Test
     void twoHotGroupsStayIfTheirHeirsAreFull() {
         IntStream.range(1, 3).forEach(node -> cluster.process(node).setSaturated(true));
         run(6);
