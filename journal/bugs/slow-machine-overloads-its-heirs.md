@@ -1,13 +1,15 @@
-# A slow machine's heirs turned orders away while other machines had room
+# Leads went to and fro around a slow machine
 
-**Found by** the fleets of twelve machines (B88).
+**Found by** the fleets of twelve and eighteen machines (part of B88).
 
-**How it showed.** One trio turned orders away for minutes while another was up to half idle. Leads went to and fro within the trio meanwhile.
+**How it showed.** A slow node refused half of its orders for minutes beside a peer with room, and was given shards again and again.
 
-**Cause.** A lead can move only among its shard's three nodes, and the directory spread replicas by count alone. Within a trio, a short queue moved a lead, and a draining peer never counted as an heir.
+**Cause.** A short queue moved a lead, a draining peer never counted as an heir, and the rules for taking a shard back and for parting hot shards forgot that the node was slow.
 
-**Fix.** [A node with room leads one of the shards as a guest](../a-slow-machine.md), and leads move within a trio for better reasons.
+**Fix.** [Each of those rules was mended](../a-slow-machine.md).
 
-**Tests.** `GuestsTest`, and in `SickNodeTest` the three seconds of a queue, the slow node that refuses, and the rest that is not cut short.
+**Tests.** In `SickNodeTest`: the three seconds of a queue, the slow node that refuses, the rest that is not cut short, the idle node that was slow, and the groups that are hot in spells.
 
-**Cost.** A guest's replica is copied there and back. While it stays, three nodes have further peers, and replicas are not spread evenly.
+**Cost.** A node with a queue keeps its shards for up to 5 s longer.
+
+**What is left.** Load still can't leave a trio.

@@ -72,7 +72,6 @@ final class DirectoryLeader implements Store.Leader {
     private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
     private final Traffic traffic = new Traffic();
     private final HotShards hotShards = new HotShards(traffic);
-    private final Guests guests;
     private final HotGroups hot = new HotGroups();
     private final Set<GroupId> slight = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
@@ -101,7 +100,6 @@ final class DirectoryLeader implements Store.Leader {
         this.ledger = new MapRows(own.founding(), store);
         this.clusterMap = ledger.clusterMap();
         this.audience = audience;
-        this.guests = new Guests(clusterMap, traffic, shortOfDisk);
         this.roll = new RollCall(clusterMap, self.repairAfter());
         boolean rowsAreBehind = clusterMap.history().eras().isEmpty() || own.version() > clusterMap.version();
         if ((store.isColdStart() || rowsAreBehind) && !clusterMap.history().isApartFrom(own.history())) {
@@ -325,21 +323,6 @@ final class DirectoryLeader implements Store.Leader {
                 });
     }
 
-    private void changeGuest(GroupPlacement.Builder row) {
-        GroupId group = GroupPlacements.idOf(row.build());
-        if (row.hasGuest()) {
-            LOG.info(
-                    "Node {} is to lead {} in place of node {}, since that shard's own nodes have no room for it",
-                    row.getGuest().getNode(),
-                    group,
-                    row.getGuest().getInPlaceOf());
-        } else {
-            LOG.info("{} returns to its own nodes", group);
-        }
-        ledger.put(row);
-        planIsOld = true;
-    }
-
     private void review() {
         if (!current) {
             return;
@@ -349,7 +332,6 @@ final class DirectoryLeader implements Store.Leader {
         callOnTheSilent();
         traffic.keepOnly(roll::isPresent);
         splitHotShard();
-        guests.review(roll.period()).ifPresent(this::changeGuest);
         reviewSplits();
         // The first time, every node has reported, and nothing has been moved yet.
         if (roll.reviews() % QUIET_REVIEWS == 0) {

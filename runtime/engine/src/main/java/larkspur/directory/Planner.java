@@ -29,32 +29,16 @@ final class Planner {
     private Planner() {}
 
     /**
+     * Where services share nodes, a plan may undo the one before, although both are even. If each also moved the directory's leader, who
+     * plans anew, that would never end. The groups then stay where they are.
+     *
      * @param clusterMap a copy, since it changes meanwhile
      * @param stillDraining live nodes that have yet to give up their last replica
      * @param hot see {@link HotGroups#weights}
      */
     static Map<GroupId, List<Integer>> goals(
             ClusterMap clusterMap, Set<Integer> shortOfDisk, Set<Integer> stillDraining, Map<GroupId, Integer> hot) {
-        List<GroupPlacement> guested = clusterMap.groupPlacements().stream()
-                .filter(GroupPlacement::hasGuest)
-                .toList();
-        guested.stream().map(Guests::withoutGuest).forEach(clusterMap::put);
-        Map<GroupId, List<Integer>> goals =
-                new HashMap<>(lastingGoals(clusterMap, () -> plan(clusterMap, shortOfDisk, stillDraining, hot)));
-        for (GroupPlacement group : guested) {
-            clusterMap.put(group);
-            goals.computeIfPresent(
-                    GroupPlacements.idOf(group), (_, goal) -> Guests.withGuest(clusterMap, group, goal, shortOfDisk));
-        }
-        return goals;
-    }
-
-    /**
-     * Where services share nodes, a plan may undo the one before, although both are even. If each also moved the directory's leader, who
-     * plans anew, that would never end. The groups then stay where they are.
-     */
-    private static Map<GroupId, List<Integer>> lastingGoals(
-            ClusterMap clusterMap, Supplier<Map<GroupId, List<Integer>>> plan) {
+        Supplier<Map<GroupId, List<Integer>>> plan = () -> plan(clusterMap, shortOfDisk, stillDraining, hot);
         List<GroupPlacement> now = List.copyOf(clusterMap.groupPlacements());
         Map<GroupId, List<Integer>> homes = now.stream().collect(toMap(GroupPlacements::idOf, GroupPlacements::homeOf));
         Map<GroupId, List<Integer>> goals = plan.get();

@@ -105,10 +105,11 @@ class SickNodeTest {
     @Test
     void aHotGroupDoesNotGoToANodeThatIsIdleBecauseItWasSlow() {
         restNodeOne();
+        cluster.process(2).setSaturated(true);
         weightOfGroupZero = 9;
         weightOfGroupThree = 9;
         run(8);
-        assertThat(List.of(leaders.get(0), leaders.get(3))).containsExactlyInAnyOrder(0, 2);
+        assertThat(List.of(leaders.get(0), leaders.get(3))).containsOnly(0);
     }
 
     @Test
