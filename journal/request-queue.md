@@ -34,7 +34,7 @@ Each figure is one run on a busy machine: three nodes on half a core each, a sal
 | Every socket that fills a buffer is polled, and read last | The same | Worse: the sale's own connection fell behind and never caught up, and 3,006 orders were left undecided |
 | **Only a crowd's sockets are read last** | The same | All 136,500 orders were placed, and no lead moved. Reads got 8,000 to 12,000 answers and up to 206,000 refusals, against 20,000 to 32,000 |
 
-New orders first had two shares. In the scenario `overload` the reads of accepted orders were then refused, and took 14 s with their retries, where they had taken under one.
+New orders first had two shares. In the scenario `overload` the reads of accepted orders were then refused, and took 14 s with their retries, where they had taken under one. Equal shares did not cure that.
 
 Reading a crowd's connections slowly would keep its answers at full speed on paper. It was not built, since the requests would age unseen again.
 
@@ -51,12 +51,15 @@ Each row is one run. The first four were on a quiet machine, side by side with t
 | `polls`: not placed, and the worst second's read p99 | 0, and 281 ms | 0 and 0, and 864 and 473 ms in two runs |
 | `reads`, at about 4.5 times the capacity: orders not placed or in doubt, new leaders, and seconds until calm | A smaller crowd left 26,616 in doubt, with 16 new leaders | 0, 0 and 1 |
 | The same run: the crowd's answers a second, and the fewest in any 5 s, against 38,207 for a small crowd | | 17,866 and 14,136 |
+| 10,000 orders a second on thirds of cores, with the load's cores full: accepted a second, in doubt of 180,000, new leaders, backlog at the end, and the worst second's read p99 | 7,615, 0, 0, 3,137 and 3.4 s | 8,535, **531, 4, 16,702 and 13.7 s** |
 
+`verify` passed after the run of `reads`, and was not run after the others. The later builds also have the work on leads, ticks and drains.
 We did not find out whether the bad run of `polls` came from the two shares or from the load. Refused reads are sent again, so a load that is nearly full may not recover from them.
 
 ## What is left
 
 - **A refusal is not cheap enough.** By the first row above it costs about 5 µs and a read about 25, so a crowd of reads at several times the capacity gets far less than 80% of a full node's answers. In a profile, Netty's decoding of HPACK was a quarter of the reading and refusing.
+- **An overload of orders now delays the reads of accepted ones,** also with equal shares, as the last row shows. We suspect that `Admission` brakes later, since it no longer feels the time that reads wait. Try letting the lag of the reads' lane brake orders for as long as orders take more of the loop than reads do.
 - A lane is charged only for the time that a request takes at once. Reads from disk on other threads are not counted.
 - Shoppers' reads share a lane with a crowd of reads, and are refused as often.
 - The rates of the crowds in `bench/spikes` are not calibrated on a quiet machine, and nginx was not tried.
