@@ -198,7 +198,8 @@ public final class CatchUp {
 
     private double floorPerSecond(int stores) {
         double floor = LEAST_PER_SECOND / stores;
-        if (strained) {
+        // Without new calls the backlog has nobody to give way to.
+        if (strained && overtakesPerSecond >= 1) {
             // Each order that is turned away would otherwise raise the floor.
             return floor * KEPT_BESIDE_A_SALE;
         }
