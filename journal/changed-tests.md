@@ -1142,7 +1142,7 @@ A model tester who wrote none of these changes read them, and tightened those th
 | `OutvotedClockTest`, and three tests in `BackupTest` | Weaker, and mended | They overruled any doubt about the clocks unseen. Each case now demands either no doubt, which is what a plain restore needs, or a doubt of one hour in the right direction. The refusal in an outage is a plain restore again. A plain restore used to succeed where one clock was wrong at that time, and is now refused, as the manual says |
 | `JudgeTest` | Accepted | The forged repeat must give the same finding as before, and the true answer is now asserted too |
 | `OwedRefundsTest`, `ReturnedRefundTest` | Weaker by design | A refund without lines no longer lowers a debt, because that guess wiped out real ones. Every amount is still exact, and five cases are new. Of the two retries that left out or added the lines, one now asserts that the debt stays, and the other was dropped. A test that is expected to fail stands for that loss |
-| `OutagesTest` | Weaker | The share of spare capacity was demanded of seed 1, which misses it. The median of three seeds lets any one of them miss by any amount, short of the test's other limits. That is a change of seeds after a failure, and can be undone only with [the bug](bugs/drain-leaves-capacity-unused.md) |
+| `OutagesTest` | Weaker, and mended | The share of spare capacity was demanded of seed 1, which misses it. The median of three seeds lets any one of them miss by any amount, short of the test's other limits. That was a change of seeds after a failure. Since [the bug](bugs/drain-leaves-capacity-unused.md) was fixed, each of the three seeds must reach it |
 | `decisions.test.js` | Accepted | It begins to watch after a hover, and still before every click that it judges |
 | `Topic` | Accepted, with a caveat | A decline after a hold needs that hold in the ledger, and a release without any hold now fails. An order that was only challenged may have a release or not, where it used to need one |
 | `answers.py` | Accepted, and tightened | `address_not_kept` was excused by any earlier restore. That restore must now follow an amendment of the same order |
