@@ -1153,3 +1153,11 @@ A model tester who wrote none of these changes read them, and tightened those th
 `ErasureIT` reads up to 200 MB of logs, and begins again if a file has gone meanwhile. On crowded cores it timed out: its last search had lost a file to a purge, and its message was from an earlier one. It now opens all files before it reads any. Its limit and its texts are the same, and a file that is deleted during the search is now read too. Nobody else has read this change.
 
 The pages' tests made their own changes and reads with one try. Since a busy node may turn away any route, they now repeat such a request, as they already did with orders. What a page itself sends is not repeated for it.
+
+## Two failures on a machine at half its speed
+
+A full run on a host that was two to three times slower than usual failed two tests. Neither showed a fault of the product.
+
+- **`LastGuardTest.ofManyOrdersOfOneKeyThatRaceOneGetsAHold`** demanded a verdict for each first key. But a rival can list the winner's intent before the winner's key has it, and take it for lost. The adapter then rightly confirms nothing, and answers 202.
+  The test now closes that key and sends the next, as a node does. It still demands exactly one hold, and now checks Stripe's side too. In 60 runs on a crowded machine all passed, and 8 met the 202.
+- **`AotCacheIT.aCacheHoldsNoMachineCode`** gave a whole training five minutes, of which it takes half in an ordinary run. The limit is only there to end a hang, and is now 20 minutes for that step.

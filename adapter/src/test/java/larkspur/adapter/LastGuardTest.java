@@ -72,13 +72,27 @@ class LastGuardTest {
     void ofManyOrdersOfOneKeyThatRaceOneGetsAHold() {
         List<String> results = IntStream.range(0, 16)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(
-                        16,
-                        (Integer n) -> adapter.post("ord_" + n, "authorize", "hold" + n, KEYED)
-                                .summary()))
+                .gather(Gatherers.mapConcurrent(16, (Integer n) -> authorizeAsANodeDoes("ord_" + n)))
                 .toList();
 
         assertThat(results).containsOnlyOnce("authorized").containsOnly("authorized", "blocked");
+        assertThat(IntStream.range(0, 16).mapToObj(n -> stripe.account.of("ord_" + n)))
+                .containsExactlyElementsOf(results.stream()
+                        .map(result -> result.equals("authorized") ? HELD : NONE)
+                        .toList());
+    }
+
+    /** A rival may find the winner's intent before its key has it, and take it for lost. The winner then needs another key. */
+    private String authorizeAsANodeDoes(String order) {
+        for (int key = 0; key < 5; key++) {
+            String result =
+                    adapter.post(order, "authorize", order + "-" + key, KEYED).summary();
+            if (!result.equals("202")) {
+                return result;
+            }
+            assertThat(adapter.closeKey(order, order + "-" + key)).isEqualTo("closed");
+        }
+        return "undecided";
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Works on a copy of the build, so that no other test meets its caches. */
 class AotCacheIT {
     private static final Pattern CACHE = Pattern.compile("larkspur\\.cache = (.*)");
+
+    /** A training computes for two minutes on a core of its own, and here it shares its cores with every other test. */
+    private static final Duration TRAINING_PATIENCE = Duration.ofMinutes(20);
 
     @TempDir
     Path dir;
@@ -35,7 +39,8 @@ class AotCacheIT {
     @Test
     void aCacheHoldsNoMachineCode() throws Exception {
         Path launcher = copyOfTheBuild();
-        Run.of(Run.command().command(List.of(launcher.toString(), "train")), "").succeeded();
+        Run.of(Run.command().command(List.of(launcher.toString(), "train")), "", TRAINING_PATIENCE)
+                .succeeded();
 
         Run run = helpWith(launcher, "-XX:AOTMode=on -XX:+AOTAdapterCaching -Xlog:aot+codecache*=debug");
 

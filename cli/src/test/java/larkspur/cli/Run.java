@@ -28,6 +28,10 @@ record Run(int exitCode, String out, String err) {
     }
 
     static Run of(ProcessBuilder command, String input) throws IOException, InterruptedException {
+        return of(command, input, PATIENCE);
+    }
+
+    static Run of(ProcessBuilder command, String input, Duration patience) throws IOException, InterruptedException {
         Path out = Files.createTempFile("larkspur-", ".out");
         Path err = Files.createTempFile("larkspur-", ".err");
         Process process =
@@ -36,7 +40,7 @@ record Run(int exitCode, String out, String err) {
             try (var stdin = process.getOutputStream()) {
                 stdin.write(input.getBytes(UTF_8));
             }
-            assertThat(process.waitFor(PATIENCE))
+            assertThat(process.waitFor(patience))
                     .as("%s ends; it printed %s%s", command.command(), Files.readString(out), Files.readString(err))
                     .isTrue();
             return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
