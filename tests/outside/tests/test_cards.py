@@ -75,6 +75,16 @@ class CardsTest(unittest.TestCase):
             ]
             self.assertEqual(wrong, "was not tried" in stories(record))
 
+    def test_a_lost_answer_excuses_nothing_if_its_order_was_never_seen_stuck(self) -> None:
+        for stuck in (False, True):
+            record = second_card()
+            record.calls += [
+                call("card", 50, end=51, status=503, order="good", card="tok_c"),
+                *([read(52, "good", status="stuck")] if stuck else []),
+                call("card", 53, view("good", status="cancelled"), status=202, order="good", card="tok_c"),
+            ]
+            self.assertEqual(not stuck, "was not tried" in stories(record))
+
     def test_a_decline_rejects_only_when_no_try_or_no_time_is_left(self) -> None:
         self.assertEqual("", stories(declined_at(6.1)))
         self.assertIn("a try and time left", stories(declined_at(5)))

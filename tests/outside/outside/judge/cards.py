@@ -39,11 +39,12 @@ def each_card_is_tried_once_and_in_its_turn(evidence: Evidence, verdicts: Verdic
 
 
 def _may_have_found_it_stuck(order: Order, call: Call) -> bool:
-    """Its answer says so, or may have been lost at a time after which the order was never seen pending."""
+    """Its answer says so. Or that may have been lost, and the order was seen stuck, and never pending after it."""
     if call.views:
         return call.views[0].status == "stuck"
     later = [seen.view.status for seen in order.sightings if seen.start > call.end]
-    return call.status in (0, 503) and "pending" not in later
+    was_stuck = any(seen.view.status in ("stuck", "replaying") for seen in order.sightings)
+    return call.status in (0, 503) and was_stuck and "pending" not in later
 
 
 def an_answer_tells_how_its_card_fared(evidence: Evidence, verdicts: Verdicts) -> None:

@@ -16,11 +16,13 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -131,6 +133,16 @@ class DisagreeingAdapterTest {
             SeenOrder order = loseARefundOfHalf(shop, _ -> {});
 
             assertThat(shop.refund(order, "second", 1500).getProblem()).isEqualTo("refund_too_large");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An adapter need not name the orders of lost refunds", withExceptions = KnownFailure.class)
+    void aRefundThatBothHaveLostShowsAtOnce() {
+        unjudged(shop -> {
+            SeenOrder found = shop.read(loseARefundOfHalf(shop, _ -> {}));
+
+            KnownFailure.of(() -> assertThat(found.getRefundsCount()).isOne());
         });
     }
 

@@ -80,7 +80,7 @@ class MisleadingHealthReportTest {
         });
     }
 
-    /** Two minutes of the report's status, from 12 s after that list first had an empty object for its body. */
+    /** Six minutes of the report's status, from 12 s after that list first had an empty object for its body. */
     private static List<String> reportsWhileTheListAnswers(int status) {
         AtomicBoolean failing = new AtomicBoolean();
         AtomicInteger failures = new AtomicInteger();
@@ -104,7 +104,7 @@ class MisleadingHealthReportTest {
             shop.world.simulation.runUntil(() -> failures.get() > 0, Duration.ofMinutes(2));
             shop.idle(12);
             List<String> shown = new ArrayList<>();
-            for (int look = 0; look < 120; look++) {
+            for (int look = 0; look < 360; look++) {
                 shown.add(shop.get("/v1/health").required("status").asString());
                 shop.idle(1);
             }

@@ -58,7 +58,8 @@ class RecoveredVersionsTest {
             shop.awaitRecovery();
 
             assertThat(shop.read(order).getStatus()).isEqualTo(told.getStatus()).isEqualTo("rejected");
-            assertThat(shop.read(order).getFinalMicros()).isNotEqualTo(told.getFinalMicros());
+            assertThat(told.getFinalMicros()).isPositive();
+            assertThat(shop.read(order).getFinalMicros()).isZero();
             assertThat(shop.read(order).getVersion()).isGreaterThan(told.getVersion());
         });
     }

@@ -120,7 +120,7 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
                 .map(change -> Words.of(change) + " gave a card that was accepted and never tried");
     }
 
-    /** Its answer says so, or may have been lost at a time after which the order was never seen pending. */
+    /** Its answer says so. Or that may have been lost, and the order was seen held up, and never pending after it. */
     private boolean mayHaveFoundItStuck(Exchange request) {
         if (request.getOrdersCount() > 0) {
             return request.getOrders(0).getStatus().equals("stuck");
@@ -128,7 +128,12 @@ record Checkouts(OrderEvidence order, AskedCheckout asked, Terms terms) {
         boolean mayBeLost = request.getHttpStatus() == 0
                 || (request.getHttpStatus() == 503
                         && !terms.faults().wereNodesWell(request.getSentMicros(), request.getAnsweredMicros()));
+        boolean wasHeldUp = order.states().stream()
+                .filter(state -> !state.first().isFinal())
+                .anyMatch(state -> state.first().is("replaying")
+                        || !state.order().getReason().isEmpty());
         return mayBeLost
+                && wasHeldUp
                 && order.states().stream()
                         .map(State::last)
                         .noneMatch(seen ->
