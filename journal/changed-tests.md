@@ -1161,3 +1161,33 @@ A full run on a host that was two to three times slower than usual failed two te
 - **`LastGuardTest.ofManyOrdersOfOneKeyThatRaceOneGetsAHold`** demanded a verdict for each first key. But a rival can list the winner's intent before the winner's key has it, and take it for lost. The adapter then rightly confirms nothing, and answers 202.
   The test now closes that key and sends the next, as a node does. It still demands exactly one hold, and now checks Stripe's side too. In 60 runs on a crowded machine all passed, and 8 met the 202.
 - **`AotCacheIT.aCacheHoldsNoMachineCode`** gave a whole training five minutes, of which it takes half in an ordinary run. The limit is only there to end a hang, and is now 20 minutes for that step.
+
+A model that did not write these two changes read their diff, and accepted both without running them. `LastGuardTest` still needs one winner and fifteen `blocked`, each closed key must have done nothing, and the check of Stripe's holds is new. It no longer notices a needless 202, since any order may have four. `AotCacheIT` is no fault test, and judges the cache's contents and not its time.
+
+## From 5ade5eb0 to c251fe7e
+
+A model that wrote none of these changes read the diff of every existing test and checker. No test file was deleted, and no Spin model changed. It ran only the tests that it changed itself, and nobody else has read those changes yet. `docs/guarantees.md` gained no assumption, and the two edges that changed are narrower.
+
+| Change | Verdict | Why, and what was changed |
+|---|---|---|
+| P34 and `cards.py`: a 202 for an untried card | **Weaker in one way, and tightened** | The new rule catches B28, which the old one excused. But it let any lost answer excuse a later 202, even of an order that was never stuck, and the outside check took every 503 for a lost answer. The order must now also have been seen held up, as before. The new story in `test_cards.py` passes on the old rule and fails on the one between. The same clause in `verify` has no such test |
+| `DisagreeingAdapterTest`: a refund that both have lost | **Weaker, and restored** | Its successor hands the nodes the adapter's answer, so it shows another thing. The contract lets an adapter keep no such list. The old test is back beside it, and still fails as expected. The README names that remainder again |
+| `RecoveredVersionsTest`: the ending's time differs, where it was later | **Tightened** | Any wrong time would have passed. It must now be absent |
+| `MisleadingHealthReportTest` | **Tightened** | It looked sooner and more often, but no longer at the sixth minute. It now covers both |
+| `WaitsTest`: a pass and a cancellation race (B27) | Accepted, with a caveat | The old timing is kept, and its outcome is now `closed` with 409. B27 was an answer that contradicted the wait, and both rows demand that the first answer, the repeat and the wait agree. The manual allows both outcomes. The fault `refuse authorize` is new in both rows |
+| `HeldUpWaitsTest`: a budget of 5 minutes, and attempts 6 to 9 | Accepted, with a caveat | Under the old budget the order is now stuck, which B29 asked for and a new test demands. The old range of attempts had two values, and this one has four. The case that is left has a new expected failure |
+| `KeySearchesTest` | Accepted | The expected failure asked for more than the manual's hour for a fast clock allows. Both sides are now asserted, and the README names the remainder |
+| `OwedRefundsTest`: the retry names its refund | Accepted, with a caveat | It is no longer the request that failed. A retry without `retry_of` still leaves the debt, which another test asserts and the README names |
+| `CheckoutTest`: a parked order where it was rejected, and a timeout of 15 minutes | Accepted | The rejection was B95. The card is still refused, and the cards that were tried are now exact |
+| `ApiRules` and `Topic`: `cancelled` with `restored` | Accepted, with a caveat | `verify` needs a recovery in the order's version, and the events are those of any cancellation. Neither asks whether that recovery had a cause to cancel |
+| `HotShardsTest`, `HotShardTest` | Accepted, with a caveat | They follow B86's new rule, which the old ones contradict. All nodes full is kept as a row, with the opposite result. A hot shard may now take 36 s to be split in the unit test where it had 8, and the margin over a node's part is tested at 4,500 and not at 4,000 |
+| `PaceTest` | Accepted | It states a formula, which changed. The periods are exact |
+| `OutagesTest`, `CapacityTest`, `StarvationTest`, `CatchUpTest`, `AdmissionTest`, `SickNodeTest`, `PollerTest` | Accepted | The old cases keep their workloads and limits, and the fragile provider is again judged on each seed. The tiny provider keeps its six nodes and its capacity, and must now be kept full too |
+| The pages' tests repeat a refused request | Accepted, with a caveat | Only the tests' own requests are repeated, each under its one key. A change is repeated after `unavailable` too, so these tests no longer notice a needless 503. The repeats have no pause and no limit of their own |
+| `BackupTest`, `OutvotedClockTest`, `NO_START_GATE`, `answers.py` | Accepted | Each asks for more |
+| `ErasureIT`, `StartingIT`, `Postgres`, `Http2InteropTest` | Accepted | The search reads the same files for the same texts. The others add a case or change the set-up |
+| `RestoredDatabaseTest` waits 2 minutes for its 20 keys, where it waited 10 s | Accepted | That wait only releases an answer that the test holds back, and judges nothing |
+| `SealedFileLimitsTest`, `RemountWatchTest`, `UnboundedWorkTest` | Accepted | The two controls only showed that the expected failures were not the tests' own. The bounds are the same, and all threads are counted |
+| `ArchitectureTest`: jobs that repeat | Accepted, with a caveat | It is new, and exempts 34 classes by name that nobody has checked one by one |
+
+The other edits remove the mark of an expected failure and keep its assertion, add cases, or follow a signature.

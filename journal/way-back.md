@@ -20,7 +20,7 @@ Every recovery begins by listing the fences of its shard's family. Before the ve
 
 A mark is for good, so the node first asks every node for its release, and marks nothing for a raise that the directory would refuse. It takes the lineage from the shards' callers, because a cluster that 0.5.0 has restored has it nowhere else.
 
-**The limit.** A cluster that 0.6.0 has raised to version 6 gets no mark until its raise to 7, and 0.5.0 can recover it wrongly meanwhile. A second reader compared the two releases' code, and found that this can't be closed while 0.6.0 may recover:
+**The limit.** A cluster that 0.6.0 has raised to version 6 gets no mark until its raise to 7, and 0.5.0 can recover it wrongly meanwhile. One reader compared the two releases' code, and argued that this can't be closed while 0.6.0 may recover:
 
 1. A cluster that only those two releases have run has met no code that can still be changed.
 2. Once this release runs, its nodes can't act in the wrong recovery, which is made by 0.5.0 from a copy of its own data. Only the adapters take part.
@@ -29,6 +29,16 @@ A mark is for good, so the node first asks every node for its release, and marks
 5. Of what both parse, they differ in one thing: 0.5.0 takes the mark of a replaced adapter for an incomplete list of regions. That stop advises `--forget-lost-orders`, which overrides it and then overcharges. It would also make 0.6.0 look for an adapter that never was.
 
 What remains is to stop both, which the raise to 7 does. Doing that sooner would take `recover` from 0.6.0 while going back to that release is still promised.
+
+**That argument has a gap.** Another model checked it against both releases' code, and ran nothing. Steps 2 and 4 hold: no list of fences is read by 0.6.0 and refused by 0.5.0. Step 3 holds for each request alone, but not for their order. Just before 0.6.0 raises a timeline, it lists `LINEAGE/settings/` at every region (`Fencing.raise`), and 0.5.0 never asks for that list. Step 1 holds only while the adapters are old too, and they can be upgraded without the nodes.
+
+So an adapter that holds calls of version 6 could refuse a fence of a higher timeline unless that list has just been read. Release 0.5.0 would then wait in `Fencing.install`, which no option overrides. This was not tried, and it would be only a partial fix:
+
+- Every adapter would need the new rule, and one that others wrote would not have it.
+- An adapter would have to tell the calls of version 6 from earlier ones, and share what it has been asked among its instances.
+- A node of a later release that reads the settings' marks at that moment would let 0.5.0 through.
+
+The verdict is that no mark can close the gap, and that no fix is possible for a cluster whose adapters stay as they are. It has not been shown that none is possible with new adapters.
 
 ## It must not carry the recovered orders on
 

@@ -36,7 +36,7 @@ A model tester profiled the outage, and timed the first three changes on a quiet
 | No merge starts only for dead rows while the loop is busy | Merges took 4.7, 4.5 and 4.2 s, against 14.6, 15.5 and 12.5. All CPU was about 0.95, 0.96 and 0.96. Some of that work is only put off, and dead rows keep their disk longer |
 | The bounds also cover deadlines, and spare the sweep of stored retries | Not timed. That sweep had 7% of the samples in the outage of one overloaded run |
 
-Those add up to about 0.93, and not to 0.85. **The tree as it stands was not timed against 0.6.0.** The one turn on a quiet machine gave no figures, since the bench had not followed a change of its helpers, and I had not rehearsed it again.
+Those add up to about 0.93, and not to 0.85. **The tree as it stands was not timed against 0.6.0.** The one run on a quiet machine gave no figures, since the bench had not followed a change of its helpers, and I had not rehearsed it again.
 Four shared cores can't carry three nodes beside the load. `experiments/drains/rounds` has the planned runs, and `switches.patch` their switches and counters. The plain command is `bench/spikes/drain --warm 35 --healthy 12 --outage 60 --after 72 --verify`, with and without `--steal 35,35,50`.
 
 One run of the tree on those four cores, at 1,100 orders a second, drained an outage of 25 s in 25 s. It refused nothing and passed `verify`, but its nodes were two thirds idle.
