@@ -171,7 +171,7 @@ class ShoppersIT {
             assertThat(shop.read(inGrace).path("ship_to").toString()).doesNotContain("High Street");
         }
 
-        /** A recovery voids a challenge, and the replay starts another. It ends a wait for a card. */
+        /** A recovery voids a challenge, and the replay starts another. The replay also opens a wait for a card again. */
         void endRestoredCheckouts() throws IOException, InterruptedException {
             await().atMost(Run.PATIENCE)
                     .untilAsserted(() -> assertThat(cluster.payment().executed(challenged))
@@ -179,9 +179,11 @@ class ShoppersIT {
             shop.change(challenged, "cancel", "{}");
             shop.awaitField(challenged, "hold", "none");
 
-            shop.awaitField(declined, "status", "rejected");
-            assertThat(shop.tryChange(declined, "waits/payment/pass", "{\"payment_token\": \"tok_123\"}"))
-                    .isEqualTo(409);
+            await().atMost(Run.PATIENCE)
+                    .until(() -> shop.read(declined).at("/waits/0/state").asString(""), "open"::equals);
+            assertThat(cluster.payment().amountsOf("capture", declined)).isEmpty();
+            shop.change(declined, "waits/payment/pass", "{\"payment_token\": \"tok_" + OTHER_CARD + "\"}");
+            requireCharged(declined, 2300);
         }
 
         void erase() {
