@@ -11,7 +11,7 @@ A third question came up while those ran. One machine could limit a node's memor
 
 3. Does a node with one core and 4 GiB carry its part of the sale on a full-sized shard?
 
-All runs were of commit 6b2cbb43, side by side, by [the earlier method](where-the-time-goes.md#method). Each was made once. [The manual](../docs/performance.md#the-sale) has their latencies, and this entry has the rest.
+All runs were of commit 6b2cbb43, side by side, by [the earlier method](where-the-time-goes.md#method). Each was made once. [The manual](../docs/performance.md#whole-machines-and-a-lost-zone) has the latencies of the whole machines, and this entry has the rest.
 
 ## Twelve one-core nodes
 
@@ -27,6 +27,24 @@ All runs were of commit 6b2cbb43, side by side, by [the earlier method](where-th
 
 These are other machines than last time, so the columns don't show what the code gained. The first fleet had two machines that led almost nothing, and it turned orders away in only one minute of twenty, though its hosts withheld more than before.
 That fits [the later brake](steady-admission.md), but one run is no proof. The second fleet was slower from its first minute, turned 13,939 orders away before its fault, and had no room for a drain. `verify` passed in both.
+
+![Nearly all of the 25,000 orders offered a second are settled for 20 minutes. The p99 of accepts is mostly over its limit of 50 ms](sale-0.6.0.svg)
+
+| 12 nodes: the median, the p99 and the worst minute's p99, in ms | One node loses power for 30 s | Payment is down for 90 s | The limit |
+|---|---|---|---|
+| Accept | 33, 200, 4,981 | 43, 8,585, 9,962 | 50 |
+| Read | 33, 191, 432 | 44, 481, 1,393 | 50 |
+| List | 34, 193, 426 | 44, 490, 1,417 | 100 |
+| Settling before the fault, less the providers' time | 161, 1,229, 2,425 | 167, 3,129, 7,275 | 250 |
+| How late the load itself was | 2.5, 7, 13 | 2.5, 13, 55 | 10 |
+| Orders that were not placed, of 30,000,000 | 5,622 | 520,395 | 0 |
+| Orders that were left in doubt | 0 | 8 | 0 |
+
+**Both runs missed every limit, and no fleet has yet held every limit in every minute of this sale.** The machines were about 80% busy, so a slow one left its two peers more than they could carry. The load resends an order that is turned away for ten seconds, which sets the accepts' worst figures.
+The second run's load was itself late, so its latencies are only an indication.
+
+The loss of power cost no order, and the accepts' p99 was 258 ms in its first 5 s. Every order was accepted while payment was down. Afterwards half of the nodes had drained their backlog in 490 s and all in 595 s, just after the sale had ended, which **misses** the goal of 120 s.
+Nearly all of that run's unplaced orders were turned away during the drain. So twelve such nodes are too few for this sale, above all if a provider may fail in it.
 
 ## Whole machines in three zones
 

@@ -38,3 +38,63 @@ Accepts took 35 ms in the median and 6,423 ms at the p99, and reads 35 and 326 m
 One machine had not shown this since its nodes are alike. The trio with the fastest machines had a tenth or more of its cores idle for most of the drain, and refused nothing.
 
 A node that led nothing was still 50% to 60% busy. About 23 points of each core go to the machine's tunnel, for 1,800 packets and 14 MB a second.
+
+## Halfway, beside release 0.6.0
+
+Commit 34293cba had the [queue of requests](request-queue.md), the first [rule for ticks](choosing-the-tick.md) and the first [brake on drains](what-a-sale-leaves.md). It played the same ten minutes on a new fleet of twelve, and release 0.6.0 then played them on the same machines. A fleet of 18 played beside the first. Each column is one run, with no profiler.
+
+| | Release 0.6.0, 12 nodes | 34293cba, the same 12 | 34293cba, 18 others |
+|---|---|---|---|
+| Not placed, of 13,500,000 | 88,057 | 0 | 0 |
+| Accept: the median and the p99, ms | 33 and 4,883 | 33 and 173 | 28 and 332 |
+| Read: the same | 33 and 260 | 34 and 211 | 28 and 332 |
+| The nodes' CPU for an order while healthy, µs | 199 | 198 | 230 |
+| Withheld by the hosts, while healthy and in the drain, % | 7.1 and 10.1 | 4.0 and 6.1 | 5.2 and 7.5 |
+| Idle in the drain, % | 6.6 | 12.6 | 21.6 |
+| The drain: half, 90% and all of the machines, s | 195, 260, 350 | 200, 240, 285 | 165, 610, 775 |
+| Terms that shards began, with those of the start | 117 | 118 | 237 |
+| `verify` | Passed | Passed | Failed, and passed later |
+
+The hosts withheld more from release 0.6.0, so a part of the difference is theirs. **An order costs a fleet as much as before.** The 18 nodes showed three faults that no single machine had:
+
+- **A drain filled any core to 80% or more,** so 10% to 28% of most nodes' accepts took over 50 ms, whatever the fleet's size. That led to the brake on slow accepts.
+- **[Guests](../experiments/guests) moved replicas all over the fleet,** with 248 changes of members, though no order was refused. They were taken out again.
+- **One node drained its last 41,000 orders at 30 a second,** beside an idle warehouse. That warehouse's host had withheld up to three fifths of its cores, so calls had timed out, and their retries earned no share.
+
+`verify` first failed for that quarter of the customers, since 29,814 orders were still pending when its wait ran out. It also named finished orders whose calls its ledgers lacked, one of them as falsely sold out. It passed on the same history once the backlog had drained, so I take those for orders that moved while it took the ledgers. I did not trace that.
+
+## After the changes
+
+Commit c251fe7e played the whole sale. [The manual](../docs/performance.md#the-sale) has the latencies. The outage ran on the twelve machines of the last section, and the loss of power on twelve new ones.
+
+| | The limit | Before the outage | In its drain | The whole sale with a loss of power |
+|---|---|---|---|---|
+| Orders accepted a second | 25,000 | 25,001 | 24,988 | 24,965 |
+| The nodes' CPU for an order, µs | 26 | 208 | 246 | 200 |
+| Computing: the loop, % of the cores | | 31.8 | 36.6 | 30.0 |
+| Computing: the compiler and the collector | | 2.5 | 1.8 | 2.1 |
+| Sending: the loop's system calls, the tunnel and the kernel | | 27.7 | 29.8 | 28.2 |
+| Disk: the threads that sync, flush and merge, and waiting for it | | 6.2 | 9.2 | 6.9 |
+| Waiting for the host | | 4.4 | 4.2 | 6.4 |
+| Waiting for requests or the next tick | | 27.4 | 18.3 | 26.6 |
+| Accepts over 50 ms, on the best and the worst node, % | 1 | 0.3 and 11 | 2.9 and 14 | 0.5 and 73 |
+| The drain: half, 90% and all of the machines, s | 5 | | 420, 565, 585 | |
+
+**No order was refused in the outage or its drain.** The brake on slow accepts about halved their share in the drain, and about doubled its length. The sale went on through all of this drain, and had ended 270 s into the shorter run's.
+
+**Why the last ones were last.** Before the outage, 44% of the slow accepts were on a node with a third more orders than its share, 12% on one whose compiler took a tenth of its core, and 4% on one whose host withheld a fifth. The other 41% had none of those.
+
+**The loss of power went worse than release 0.6.0's,** with an accept p99 of 1,065 ms against 200, on other machines. The lost node had led three shards. Its slower peer then led three at 100%, and turned orders away from the 640th second until the first was back.
+Another trio had a machine that led nothing, and slow accepts throughout. That run also failed 24 reads. I can't say how much of the difference is the machines', since no control ran on them. This build also had [a fault by which an overload of orders delays reads](request-queue.md).
+
+**A fleet of 24, with both faults, does not count.** One region of the simulated warehouse fell behind in its first minutes, while its host withheld a third of its cores, and settled a twelfth of its orders from then on. I gave the machines back with two of `verify`'s four parts passed and two unfinished.
+It placed all 30,000,000 orders, with an accept median of 24 ms, and a p99 of 63 to 109 ms in the three other quarters. The nodes kept that simulator at three busy cores for 20 minutes, so **they don't back off far enough from a provider that is slow and sends no 429.** That is not traced.
+
+## What stands in the way
+
+1. **An order still costs eight times its roofline,** and a further 110 µs in these machines' tunnels and kernels.
+2. **Load can't leave a trio.** A slow or lost machine leaves its two peers half as much again, and the one attempt to mend that did harm.
+3. **A machine that leads nothing still delays what it forwards.** The load sends a twentieth of its accepts and a tenth of its reads to any node, so one starved machine in 24 spends a fifth to two fifths of the 1% that may be slow.
+4. **A drain can be quick or leave the sale its limits, but not both,** on cores that the sale fills to three quarters.
+
+The smallest fleet that holds the limits was not found. The runs of this entry took about 155 core-hours.
