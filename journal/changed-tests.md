@@ -1192,4 +1192,4 @@ A model that wrote none of these changes read the diff of every existing test an
 
 The other edits remove the mark of an expected failure and keep its assertion, add cases, or follow a signature.
 
-The same run found that **`ShoppersIT`** still demanded B95: that a restore rejects an order which waits for another card. It now demands that the wait is open again, that nothing is charged until then, and that the next card is charged once.
+The same run found that **`ShoppersIT`** still demanded B95: that a restore rejects an order which waits for another card. It now demands that the wait is open again, that nothing is charged until then, and that the next card is charged once. Nobody else has read that change.
