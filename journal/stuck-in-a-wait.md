@@ -36,4 +36,4 @@ The lost time includes the time in which the cluster was down. After two hours o
 ## What is left
 
 A pass or a cancellation that reaches no provider leaves no sign, in the copy or outside it. Its caller has had only 503, and its order stays `pending`, with its reason and attempts. Only parking every waiting order would make `stuck` safe there.
-A recovery goes by the present retry budget, so one that was lower for a part of the lost time can be missed.
+A recovery goes by the present retry budget, so one that was lower for a part of the lost time can be missed. A model tester has shown that such an order is then charged with no replay. `HeldUpWaitsTest.itAlsoStaysStuckIfTheBudgetIsRaisedBeforeTheRestore` is expected to fail. A fix must either keep the lowest budget that was ever set among the settings, or park every order whose moment has passed.

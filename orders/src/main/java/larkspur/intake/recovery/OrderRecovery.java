@@ -367,10 +367,8 @@ public final class OrderRecovery implements RecoveryRules {
                 letters.isEmpty() ? PAST_LETTERS : Bytes.next(letters.getLast().key()));
     }
 
+    /** This holds at any cluster version, since the lost history may have raised it. */
     private Optional<ByteString> parkOverdue(Transaction tx, ByteString from, boolean doubted) {
-        if (!Feature.AWAITED_ANSWERS.isOnAt(tx.clusterVersion())) {
-            return Optional.empty();
-        }
         PageRoom room = new PageRoom(LETTERS_AT_A_TIME);
         return SpentBudgets.visitOverdue(tx, from, retryBudget.get(), order -> {
             if (doubted

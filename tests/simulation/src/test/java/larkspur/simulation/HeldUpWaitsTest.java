@@ -10,14 +10,18 @@ import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import larkspur.api.Topology;
+import larkspur.backup.Restore;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.v1.Release;
 import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
@@ -164,6 +168,56 @@ class HeldUpWaitsTest {
             shop.intervene("cancel", order);
             shop.intervene("cancel", other);
         });
+    }
+
+    @Test
+    void itAlsoStaysStuckThroughARestoreToBeforeTheRaise() {
+        Plant atVersion6 = new Plant() {
+            @Override
+            public Release firstRelease() {
+                return Upgrade.LAST;
+            }
+        };
+        Shop.run(PLAN, atVersion6, shop -> {
+            assertThat(AbilitiesTest.upgradeAndRaise(shop)).isEqualTo(new Topology.Done());
+            SeenOrder order = place(shop, "stock", Duration.ofSeconds(60), "pass");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            shop.idle(3);
+            assertThat(AbilitiesTest.change(shop, "cluster_version", "7")).isEqualTo(new Topology.Done());
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(60 + 2 * BUDGET_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A recovery goes by the present budget", withExceptions = KnownFailure.class)
+    void itAlsoStaysStuckIfTheBudgetIsRaisedBeforeTheRestore() throws IOException {
+        Shop shop = new Shop(new World(1, PLAN, Plant.NONE));
+        shop.awaitNodes();
+        BackupTest.turnOn(shop, Duration.ofDays(7), false);
+        SeenOrder order = place(shop, "stock", Duration.ofSeconds(60), "pass");
+        shop.idle(5);
+        Restore.Choice beforeTheOutage = BackupTest.before(shop, Restore.DamageHandler.REFUSE);
+        shop.idle(5);
+        shop.fail("refuse void", "refuse unbook");
+        shop.idle(60 + 2 * BUDGET_SECONDS);
+        assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+        assertThat(AbilitiesTest.change(shop, "retry_budget", "15m")).isEqualTo(new Topology.Done());
+        shop.idle(5);
+        shop.world.recoveries.leaveParked();
+
+        shop.restore(shop.world.backups.fromStore(beforeTheOutage));
+
+        String status = shop.read(order).getStatus();
+        KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
     }
 
     @Test
