@@ -14,6 +14,9 @@
 Two traps were found by reading. A copy without the order's basket must reject it, so a second restore from a better copy must not revive it: the rule is off if the providers show a recovery that the data lacks.
 And a parked order can be replayed and time out without any call, so it stays in the table by which a recovery finds waiting shoppers.
 
+**A try too few.** A model tester found that the rule counted every answered authorization as a try. A challenge that was given up in an outage is authorized again by its replay, so an order with a try left was rejected. The rule now counts failed authorizations, since a shopper gives another card only after one.
+Counting the cards that the keys name was proposed. It would count one token that was given twice as one try, and so revive a rejected order. The test is `aChallengeThatWasGivenUpInAnOutageCostsNoTry`.
+
 **What is left.** The rule compares times of day. It takes the later of the nodes' and payment's, so one wrong clock does no harm. If most clocks go back between a wait's opening and a recovery, by more than the time since its timeout, a rejected order comes back as stuck. It is not charged unless its shopper gives another card.
 An order whose wait the lost history had opened again is rejected at the end of the copy's wait.
 

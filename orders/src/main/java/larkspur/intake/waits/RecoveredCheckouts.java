@@ -34,7 +34,7 @@ public final class RecoveredCheckouts {
                 || state.hasBeenAuthorized()
                 || ledger.hasAnyEffect()
                 || ledger.hasChallengeTimedOut()
-                || ledger.authorizationsAnswered() >= checkout.getTries()) {
+                || ledger.failedAuthorizations() >= checkout.getTries()) {
             return false;
         }
         // A wait that the lost history has opened ends later than the copy's.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
 import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,28 @@ class WrongAfterARestoreTest {
 
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
             assertThat(CheckoutTest.tokensTried(shop)).containsExactly(card, "tok_new");
+        });
+    }
+
+    @Test
+    void aChallengeThatWasGivenUpInAnOutageCostsNoTry() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_challenge_fail", 2, Duration.ofMinutes(15));
+            shop.takeDown(Provider.PAYMENT);
+            shop.decide(Checkouts.waking(order));
+            shop.idle(15);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.heal();
+            shop.idle(70);
+            shop.intervene("replay", order);
+            shop.idle(40);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(shop.world.backups.take());
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
         });
     }
 
