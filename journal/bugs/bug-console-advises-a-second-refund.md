@@ -23,7 +23,7 @@ The second mug and the early retry leave the same records, apart from the time a
 **The second fix.** A refund's request can name the failed refunds that it pays again, in `retry_of`. The name is in the note's memo, so it outlasts a restore. The shard refuses a retry for more than those still owe (409 `not_owed`), so two clerks or a clerk and a program can't both pay.
 **Try again…** sends it. While anything is owed, **Refund…** makes the clerk choose between paying that and something else. A default would have been wrong either way: one hides a debt, and the other leaves a paid one listed.
 A retry of a refund that still reads `refunded` is refused too, although its shop may have heard of the return first. Taking it would pay twice if the shop were wrong, and waiting costs a minute.
-No cluster version is needed. A leader of 0.6.0 stores the field without checking it and leaves it out of the memo, and the debt is then an upper bound as before.
+It first went without a cluster version, which was [one of four mistakes](retries-of-refunds.md).
 The tests are `RefundsTest.aFailedRefundIsPaidAgainOnlyOnceAndOnlyUpToWhatItOwes`, four in `OwedRefundsTest`, and "a refund must say whether it pays what is owed" in `decisions.test.js`.
 
 **What is left.** A program that sends no `retry_of` leaves the records that the two mugs leave, so its failed refund stays listed as an upper bound, with the doubt named. A payment by other means can't be recorded. A row that 0.6.0 left behind stays for its 30 days if its order is in the archive, though the order's own page is right.

@@ -231,6 +231,18 @@ test("a refund must say whether it pays what is owed, and then takes the debts o
   assert.equal((await again.json()).code, "not_owed");
 });
 
+test("a retry that must wait for the end of an upgrade says so", async () => {
+  const order = await sell("upgrading", { payment_token: "tok_norefund" });
+  await refund(order, { amount: 500 });
+  const page = await visit(order);
+  await page.route("**/refunds", (route) => route.fulfill({ status: 409, json: { code: "unsafe", detail: "No." } }));
+
+  await button(page, "Try again…").click();
+  await button(page, "Refund order · $5.00").click();
+
+  await sees(page, "only once an operator has finished the upgrade");
+});
+
 test("a refund's dialog sends nothing once somebody else has made a refund", async () => {
   const order = await sell("contested");
   const page = await visit(order);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.ListUnpaidRefunds;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 class RefundsTest {
     private static final long TOTAL = 3998;
     private static final long REST = 0;
+    private static final LineUnits UNIT = LineUnits.newBuilder().setQuantity(1).build();
 
     private final RulesBench bench = new RulesBench(1, 1000);
     private final Order order = bench.place("key");
@@ -118,6 +120,35 @@ class RefundsTest {
         assertThat(listedAsFailed()).isEmpty();
     }
 
+    @Test
+    void aRetryWithoutLinesTakesTheFailedRefundsUnitsOnce() {
+        charge();
+        String failed = bench.decide(forOneUnit(refund("a", 500))).getRefund().getId();
+        bench.payment.answer("not_refunded");
+
+        assertThat(bench.decide(retry("b", 200, failed)).getRefund().getLinesList())
+                .containsExactly(UNIT);
+        assertThat(bench.decide(retry("b", 200, failed)).getRepeated()).isTrue();
+        assertThat(bench.decide(retry("c", 300, failed)).getRefund().getLinesList())
+                .isEmpty();
+        assertThat(bench.decide(forOneUnit(refund("second unit", 500))).hasRefund())
+                .isTrue();
+        assertThat(bench.decide(forOneUnit(refund("third unit", 500))).getRefusal())
+                .isEqualTo(Refusal.TOO_MANY_UNITS);
+    }
+
+    @Test
+    void aRetryThatFailsHandsItsUnitsToTheNext() {
+        charge();
+        String failed = bench.decide(forOneUnit(refund("a", 500))).getRefund().getId();
+        bench.payment.answer("not_refunded");
+        String failedToo = bench.decide(retry("b", 500, failed)).getRefund().getId();
+        bench.payment.answer("not_refunded");
+
+        assertThat(bench.decide(retry("c", 500, failedToo)).getRefund().getLinesList())
+                .containsExactly(UNIT);
+    }
+
     /** Release 0.6.0 would not put the row back if it led when the open refund failed. */
     @Test
     void aFailedRefundKeepsItsRowWhileARefundIsOpen() {
@@ -149,6 +180,11 @@ class RefundsTest {
     private Request.Builder retry(String key, long amount, String failed) {
         Request.Builder request = refund(key, amount);
         request.getRefundBuilder().getDetailsBuilder().getRetryOfBuilder().addIds(failed);
+        return request;
+    }
+
+    private static Request.Builder forOneUnit(Request.Builder request) {
+        request.getRefundBuilder().getDetailsBuilder().addLines(UNIT);
         return request;
     }
 

@@ -45,6 +45,7 @@ final class FakeCluster implements Cluster {
     final List<Topology.Group> groups = new ArrayList<>();
     BiFunction<Integer, Topology.Action, Topology.Result> directory = (_, _) -> new Topology.NoAnswer();
     int shardCount = 3;
+    int version = Releases.CURRENT.getNewestVersion();
 
     /** How long a shard that is up takes to answer. */
     Duration latency = Duration.ZERO;
@@ -130,7 +131,7 @@ final class FakeCluster implements Cluster {
         return new SettingsAccess() {
             @Override
             public int clusterVersion() {
-                return Releases.CURRENT.getNewestVersion();
+                return version;
             }
 
             @Override

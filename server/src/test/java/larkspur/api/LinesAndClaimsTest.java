@@ -85,6 +85,23 @@ class LinesAndClaimsTest {
     }
 
     @Test
+    void aRetryOfARefundWaitsUntilEveryLeaderChecksItsDebt() {
+        String path = ORDERS + "/o1/refunds";
+        String retry = "{\"amount\":1,\"retry_of\":[\"ref_1\"]}";
+        rig.cluster.shards = (_, _) -> Cluster.Undecided.UNAVAILABLE;
+        rig.cluster.version = 6;
+
+        assertThat(rig.post(path, PLACING, retry).status()).isEqualTo(409);
+        assertThat(rig.cluster.asked).isEmpty();
+        rig.post(path, PLACING, "{\"amount\":1,\"retry_of\":[]}");
+        assertThat(rig.cluster.asked).hasSize(1);
+
+        rig.cluster.version = 7;
+        rig.post(path, PLACING, retry);
+        assertThat(rig.cluster.asked).hasSize(2);
+    }
+
+    @Test
     void aPaymentsDefaultsMayBeSpelledOut() {
         assertThat(basketAt(6, "'payment':{'interactive':true}"))
                 .isEqualTo(basketAt(6, "'payment':{'interactive':true,'tries':1,'timeout':'30m'}"));

@@ -1,8 +1,10 @@
 package larkspur.intake.changes;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.PackedBasket;
@@ -33,8 +35,7 @@ public final class LineCounts {
             return Optional.empty();
         }
         PackedBasket basket = PackedBasket.of(Amendments.basketOf(order));
-        Map<Integer, Long> taken = earlier.flatMap(List::stream)
-                .collect(Collectors.groupingBy(LineUnits::getLine, Collectors.summingLong(LineUnits::getQuantity)));
+        Map<Integer, Long> taken = byLine(earlier);
         for (LineUnits units : asked) {
             int line = units.getLine();
             if (line >= basket.lines()) {
@@ -48,5 +49,28 @@ public final class LineCounts {
             }
         }
         return Optional.empty();
+    }
+
+    /** As many of the wanted units, by line, as one change can name beside those that earlier ones have taken. */
+    static List<LineUnits> thatFit(
+            StoredOrder order, Stream<List<LineUnits>> earlier, SortedMap<Integer, Long> wanted) {
+        PackedBasket basket = PackedBasket.of(Amendments.basketOf(order));
+        Map<Integer, Long> taken = byLine(earlier);
+        List<LineUnits> fitting = new ArrayList<>();
+        wanted.headMap(basket.lines()).forEach((line, quantity) -> {
+            long units = Math.min(quantity, basket.quantity(line) - taken.getOrDefault(line, 0L));
+            if (units > 0 && fitting.size() < MOST_LINES) {
+                fitting.add(LineUnits.newBuilder()
+                        .setLine(line)
+                        .setQuantity((int) units)
+                        .build());
+            }
+        });
+        return fitting;
+    }
+
+    private static Map<Integer, Long> byLine(Stream<List<LineUnits>> changes) {
+        return changes.flatMap(List::stream)
+                .collect(Collectors.groupingBy(LineUnits::getLine, Collectors.summingLong(LineUnits::getQuantity)));
     }
 }

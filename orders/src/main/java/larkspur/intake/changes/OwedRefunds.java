@@ -48,7 +48,11 @@ public final class OwedRefunds {
             List<String> retried = refund.getRetryOf().getIdsList();
             if (retried.isEmpty()) {
                 if (namesNoNewUnit(refund, named, ordered)) {
-                    takeOver(debts, refund, failed -> earlier.contains(failed) && shareALine(refund, failed));
+                    Predicate<Refund> possible = failed -> earlier.contains(failed) && shareALine(refund, failed);
+                    // A refund that came back only later was not meant, if another was owed by then.
+                    Predicate<Refund> likely = possible.and(
+                            failed -> debts.getOrDefault(failed, 0L) > 0 && hadFailedBefore(failed, refund));
+                    takeOver(debts, refund, debts.keySet().stream().anyMatch(likely) ? likely : possible);
                 }
                 refund.getLinesList()
                         .forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
@@ -90,6 +94,10 @@ public final class OwedRefunds {
         return refund.getLinesList().stream()
                 .map(LineUnits::getLine)
                 .allMatch(line -> line < ordered.lines() && named.getOrDefault(line, 0L) >= ordered.quantity(line));
+    }
+
+    private static boolean hadFailedBefore(Refund failed, Refund later) {
+        return failed.getSettledAt() != 0 && failed.getSettledAt() <= later.getRequestedAt();
     }
 
     private static boolean shareALine(Refund later, Refund failed) {

@@ -1,9 +1,12 @@
 package larkspur.intake.changes;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.OrderEvent.RefundAnswered;
@@ -115,7 +118,7 @@ public final class Refunds {
                 put(order, found);
             }
         }
-        if (left(order.state()) < 0 || wishesExceedLines(order)) {
+        if (left(order.state()) < 0 || hasWishWithoutRoom(order)) {
             order.change(state -> state.refunds = RefundLists.noted(state.refunds));
         }
         order.change(state -> state.refunds = state.refunds.stream()
@@ -139,8 +142,8 @@ public final class Refunds {
         if (state.charge != Charge.CHARGED) {
             return Refusals.of(Refusal.NOT_CHARGED);
         }
-        Refund details = request.getRefund().getDetails();
-        if (!isOwed(order, details.getRetryOf().getIdsList(), asked)) {
+        Refund details = withRetriedLines(order, request.getRefund().getDetails());
+        if (!isOwed(order, state.refunds, details.getRetryOf().getIdsList(), asked)) {
             return Refusals.of(Refusal.NOT_OWED);
         }
         long left = left(state);
@@ -172,27 +175,48 @@ public final class Refunds {
         return Wishes.awaitNote(order);
     }
 
+    /** A retry that names no lines is for the units of the refunds that it tries again, unless another retry has taken those over. */
+    private static Refund withRetriedLines(StoredOrder order, Refund details) {
+        if (!leavesLinesOut(details)) {
+            return details;
+        }
+        List<String> retried = details.getRetryOf().getIdsList();
+        List<Refund> refunds = order.state().refunds;
+        SortedMap<Integer, Long> units = new TreeMap<>();
+        for (Refund refund : refunds) {
+            long sign = (retried.contains(refund.getId()) ? 1 : 0)
+                    - (Collections.disjoint(retried, refund.getRetryOf().getIdsList()) ? 0 : 1);
+            refund.getLinesList().forEach(line -> units.merge(line.getLine(), sign * line.getQuantity(), Long::sum));
+        }
+        return details.toBuilder()
+                .addAllLines(LineCounts.thatFit(order, linesOf(refunds), units))
+                .build();
+    }
+
+    private static boolean leavesLinesOut(Refund details) {
+        return details.getLinesCount() == 0 && details.getRetryOf().getIdsCount() > 0;
+    }
+
     /** Whether each of the refunds that a new one tries again is still owed, and all together at least its amount. */
-    private static boolean isOwed(StoredOrder order, List<String> retried, long amount) {
+    private static boolean isOwed(StoredOrder order, List<Refund> refunds, List<String> retried, long amount) {
         if (retried.isEmpty()) {
             return true;
         }
-        Map<String, Long> owed = OwedRefunds.of(order, order.state().refunds);
+        Map<String, Long> owed = OwedRefunds.of(order, refunds);
         return owed.keySet().containsAll(retried)
                 && amount <= retried.stream().mapToLong(owed::get).sum();
     }
 
-    private static boolean wishesExceedLines(StoredOrder order) {
+    /** Whether the order's other refunds have taken the units that a wish names, or paid the debt that it tries again. */
+    private static boolean hasWishWithoutRoom(StoredOrder order) {
         List<Refund> refunds = order.state().refunds;
-        return refunds.stream()
-                .filter(RefundLists::isWished)
-                .anyMatch(wish -> LineCounts.refusal(
-                                order,
-                                linesOf(refunds.stream()
-                                        .filter(other -> !other.equals(wish))
-                                        .toList()),
-                                wish.getLinesList())
-                        .isPresent());
+        return refunds.stream().filter(RefundLists::isWished).anyMatch(wish -> {
+            List<Refund> others =
+                    refunds.stream().filter(other -> !other.equals(wish)).toList();
+            return LineCounts.refusal(order, linesOf(others), wish.getLinesList())
+                            .isPresent()
+                    || !isOwed(order, others, wish.getRetryOf().getIdsList(), wish.getAmount());
+        });
     }
 
     private static Stream<List<LineUnits>> linesOf(List<Refund> refunds) {
@@ -212,7 +236,8 @@ public final class Refunds {
         long asked = request.getAmount();
         Refund details = request.getDetails();
         if ((asked == 0 ? !earlier.getRest() : asked != earlier.getAmount())
-                || !earlier.getLinesList().equals(details.getLinesList())
+                || !((earlier.hasRetryOf() && leavesLinesOut(details))
+                        || earlier.getLinesList().equals(details.getLinesList()))
                 || (earlier.hasRetryOf() && !earlier.getRetryOf().equals(details.getRetryOf()))
                 || !(earlier.getReason().isEmpty() || earlier.getReason().equals(details.getReason()))
                 || !(earlier.getMetadata().isEmpty() || earlier.getMetadata().equals(details.getMetadata()))) {

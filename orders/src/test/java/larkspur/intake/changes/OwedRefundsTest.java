@@ -54,6 +54,28 @@ class OwedRefundsTest {
     }
 
     @Test
+    void aRetryIsOfTheRefundThatWasOwedAndNotOfOneThatCameBackLater() {
+        Refund sentBack = refund(1, FAILED, 40, ONE_OF_TWO_MUGS).toBuilder()
+                .setSettledAt(99)
+                .build();
+        Refund retry = refund(3, REFUNDED, 40, ONE_OF_TWO_MUGS);
+
+        assertThat(owed(sentBack, refund(2, FAILED, 40, ONE_OF_TWO_MUGS), retry))
+                .isEqualTo(Map.of("1", 40L));
+        assertThat(owed(sentBack, refund(2, FAILED, 30, ONE_OF_TWO_MUGS), retry))
+                .isEqualTo(Map.of("1", 40L));
+    }
+
+    @Test
+    void aRetryMayComeBeforeTheNewsOfItsRefundsReturn() {
+        Refund sentBack =
+                refund(2, FAILED, 40, TEAPOT).toBuilder().setSettledAt(99).build();
+
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), sentBack, refund(3, REFUNDED, 40, TEAPOT)))
+                .isEmpty();
+    }
+
+    @Test
     void aRefundForSomethingElseIsNoRetry() {
         assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 40, TRAY), refund(3, REFUNDED, 5)))
                 .isEqualTo(Map.of("1", 40L));

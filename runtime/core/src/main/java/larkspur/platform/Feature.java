@@ -82,6 +82,8 @@ public enum Feature {
     DISPATCH_EVENTS(7),
     /** In a move, the two voters that stay are a quorum of the four. An earlier release would let one of those two leave next. */
     JOINT_CHANGES(7),
+    /** A refund may name the failed ones that it pays again. An earlier release would pay it without checking that they are still owed. */
+    REFUND_RETRIES(7),
 
     /** A split keeps a copy of each order that it can't read, and mends the backlog's counts from that later. */
     LATE_SPLIT_COUNTS(6),

@@ -11,6 +11,9 @@ import { outcomeOf } from "./refund-outcome.js";
 import { api, may } from "./session.js";
 
 const SEE_THE_ORDER = "No second one was made. Go back to see how it stands, and to make any further one.";
+const AFTER_THE_UPGRADE =
+  "A failed refund can be paid again only once an operator has finished the upgrade to cluster version 7. " +
+  "Try again then. Don't send it as something else, or it will stay listed and may be paid twice.";
 /** As `Refunds.MOST_RETRIED`. */
 const MOST_RETRIED = 20;
 const STATES = { refunded: "which is paid", pending: "which is not paid yet", failed: "which failed too" };
@@ -131,6 +134,9 @@ export function proposeRefund(order, failed = null) {
       mayBeOwn ||= isInDoubt(failure);
       if (failure.code === "not_owed") {
         throw new Failure(409, `Less than ${money(body.amount, order.currency)} is owed, so nothing was refunded.`);
+      }
+      if (failure.code === "unsafe" && retryOf?.length > 0) {
+        throw new Failure(409, AFTER_THE_UPGRADE);
       }
       throw failure.code === "key_reused"
         ? new Failure(
