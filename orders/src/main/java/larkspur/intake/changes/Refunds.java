@@ -184,9 +184,10 @@ public final class Refunds {
         List<Refund> refunds = order.state().refunds;
         SortedMap<Integer, Long> units = new TreeMap<>();
         for (Refund refund : refunds) {
-            long sign = (retried.contains(refund.getId()) ? 1 : 0)
+            int sign = (retried.contains(refund.getId()) ? 1 : 0)
                     - (Collections.disjoint(retried, refund.getRetryOf().getIdsList()) ? 0 : 1);
-            refund.getLinesList().forEach(line -> units.merge(line.getLine(), sign * line.getQuantity(), Long::sum));
+            refund.getLinesList()
+                    .forEach(line -> units.merge(line.getLine(), sign * (long) line.getQuantity(), Long::sum));
         }
         return details.toBuilder()
                 .addAllLines(LineCounts.thatFit(order, linesOf(refunds), units))
