@@ -56,10 +56,41 @@ Each row is one run. The first four were on a quiet machine, side by side with t
 `verify` passed after the run of `reads`, and was not run after the others. The later builds also have the work on leads, ticks and drains.
 We did not find out whether the bad run of `polls` came from the two shares or from the load. Refused reads are sent again, so a load that is nearly full may not recover from them.
 
+## Reads before more orders: a fix that is not in
+
+The queue hides an overload from `Admission` in two ways. Reads wait in a lane whose lag it does not feel, so it raises its limit while they are refused.
+And it takes orders from its reserve until a lag reaches 3 s, which no lag in the queue ever does, since the queue refuses after 2 s.
+
+`experiments/brakes/reads-before-orders.patch` mends both. Its `ReadsBeforeOrdersTest` models a node that can take 2,000 orders a second, and offers it 5,000 for 20 s.
+
+| Design | Result in the model |
+|---|---|
+| `Admission` feels only the orders' lane, as it does now | 70,901 reads were refused |
+| It feels the reads' lane too | 58,107 were refused. The reserve lasted for about 15 s, since the queue held the lag at 2 s and slowed the intake |
+| **A read that has waited for 1.25 s also ends the reserve** | None was refused. Reads waited for 1.4 s at the surge and for about 120 ms afterwards, and 1,960 orders a second were taken |
+| That, with no exception for crowds | A crowd of reads turned 7,275 to 9,322 of 20,000 orders away |
+
+In the patch, reads count as a crowd and brake nothing if there are over ten for each order taken, if they take over half of the loop's time, or if another route has waited longer.
+
+**On real processes it was not clearly better.** Each row is one pair of runs side by side, of one barely warm node on half a core. The machine was several times as slow as usual, the load's cores were full, and `verify` was not run.
+
+| Offered a second | Figure | Without the patch | With it |
+|---|---|---|---|
+| 5,000, 9,000 and then 1,000 orders | Accepted a second | 786, 563 and 676 | **228, 495 and 286** |
+| | In doubt, and the backlog at the end | 79,372 and 5,594 | 6,353 and 369 |
+| | The worst second's read p99 | 29.4 s | 15.6 s |
+| 2,000 orders, in two spans | Accepted a second | 1,208 and 1,879 | **414 and 1,361** |
+| | In doubt, and the backlog at the end | 0 and 5,168 | 0 and 406 |
+| | The worst second's read p99 | 3.1 and 11.4 s | 5.9 and 2.9 s |
+| 1,000 orders, and a large crowd of reads | Accepted a second, and in doubt | 326 and 1,309 | 467 and 0 |
+
+It does what it is meant to, but it finished only about half to two thirds as many orders. We did not find out whether that is the patch or the machine. Ending the reserve may leave a cold node at its floor for too long.
+Play `overload`, `polls`, `reads` and `cold` with it on a quiet machine before taking it in. The bad run of `polls` is still unexplained.
+
 ## What is left
 
 - **A refusal is not cheap enough.** By the first row above it costs about 5 µs and a read about 25, so a crowd of reads at several times the capacity gets far less than 80% of a full node's answers. In a profile, Netty's decoding of HPACK was a quarter of the reading and refusing.
-- **An overload of orders now delays the reads of accepted ones,** also with equal shares, as the last row shows. We suspect that `Admission` brakes later, since it no longer feels the time that reads wait. Try letting the lag of the reads' lane brake orders for as long as orders take more of the loop than reads do.
+- **An overload of orders now delays the reads of accepted ones,** also with equal shares, as the last row shows. The section above has two causes and a patch.
 - A lane is charged only for the time that a request takes at once. Reads from disk on other threads are not counted.
 - Shoppers' reads share a lane with a crowd of reads, and are refused as often.
 - The rates of the crowds in `bench/spikes` are not calibrated on a quiet machine, and nginx was not tried.

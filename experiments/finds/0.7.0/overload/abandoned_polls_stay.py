@@ -1,18 +1,14 @@
 """Long polls whose callers have hung up keep their places until their waits end, so a node refuses every other poll long after the crowd has gone.
 
-Each node gets 5,000 polls a second for 24 s, and each poll is cancelled after 100 ms, so only about 500 are open at a time.
+A crowd keeps 70,400 polls open on each node for 25 s, and then closes its connections.
 The first round is the control: its polls ask to wait for 1 s. Those of the second ask for 60 s. With --control only the first is played.
 """
 import random
 from crowd import *
 
-HERE = os.path.dirname(os.path.abspath(__file__))
-
 
 async def refused_for(cluster, caller, done, wait):
-    name = f"{cluster.folder}/polls-{wait}"
-    open(name, "w").write("\n".join(f"{path}?after_version=999&wait={wait}" for path in done))
-    for process in [cluster.spawn("blast", [sys.executable, HERE + "/blast.py", PORT + node, cluster.key, name, 24, 5000, "reset"]) for node in cluster.all]:
+    for process, _ in crowd(cluster, cluster.all, [f"{path}?after_version=999&wait={wait}" for path in done], 25, streams=2200):
         await asyncio.to_thread(process.wait)
     gone, last = time.time(), 0
     while True:
@@ -31,10 +27,10 @@ async def run(cluster):
     caller = Caller(cluster)
     done = await caller.place_many("d", 3000)
     await asyncio.sleep(3)
-    if await refused_for(cluster, caller, done, "1s"):
+    if await refused_for(cluster, caller, done, "1s") > 10:
         raise SetUpFailed("the control was refused too")
     seconds = 0 if CONTROL else await refused_for(cluster, caller, done, "60s")
-    return seconds > 0, f"polls were refused for {seconds} s after the crowd had gone"
+    return seconds > 10, f"polls were refused for {seconds} s after the crowd had gone"
 
 
 def play():
