@@ -93,6 +93,10 @@ class Cluster:
             ):
                 subprocess.run([*prefix, "ip", *words.split()], check=True)
 
+    def data(self, node: int) -> Path:
+        """With NODE_DATA the nodes can have a disk to themselves, while TMPDIR is in memory."""
+        return Path(os.environ.get("NODE_DATA", self.folder)) / f"node-{node}"
+
     def url(self, node: int) -> str:
         return f"{'https' if self.tls else 'http'}://{self.hosts[node]}:{self.port + node}"
 
@@ -119,7 +123,7 @@ class Cluster:
         return self.spawn(
             name,
             [
-                self.larkspur,
+                os.environ.get("TOOLS", self.larkspur),
                 name,
                 "--url",
                 url,
@@ -152,7 +156,7 @@ class Cluster:
             )
         if self.tls:
             self.spawn("certs", [self.larkspur, "certs", "--out", self.folder / "certs", self.hosts[0]]).wait()
-        self.spawn("init", [self.larkspur, "init", "--data-dir", self.folder / "node-0"]).wait()
+        self.spawn("init", [self.larkspur, "init", "--data-dir", self.data(0)]).wait()
         began = time.time()
         for node in self.all:
             self.start(node)
@@ -170,7 +174,7 @@ class Cluster:
             "--id",
             node,
             "--data-dir",
-            self.folder / f"node-{node}",
+            self.data(node),
             "--cluster-secret",
             self.secret,
             "--listen",

@@ -75,7 +75,7 @@ class Stage:
     def wipe(self, nodes: str) -> None:
         """N,N: their data folders are deleted."""
         for node in numbers(nodes):
-            shutil.rmtree(self.cluster.folder / f"node-{node}")
+            shutil.rmtree(self.cluster.data(node))
 
     def freeze(self, nodes: str) -> None:
         """N,N: they stand still."""
