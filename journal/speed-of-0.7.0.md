@@ -11,7 +11,7 @@ experiments/speed-of-0.7.0/round crowds OLD/larkspur 410    # bench/spikes/run, 
 experiments/speed-of-0.7.0/round sales OLD/larkspur 410     # bench/cost beside bench/spikes/drain, for both builds
 ```
 
-Four clusters always shared the machine, and their nodes shared one disk. The histories and the simulators' data were in memory. [The output](../experiments/speed-of-0.7.0/output.txt) has every run, where `N` is the new build, `O` the old and `V` a passed `verify`. The script describes the columns.
+Four clusters always shared the machine, and their nodes shared one disk. The histories and the simulators' data were in memory. [The output](../experiments/speed-of-0.7.0/README.md) has every run, where `N` is the new build, `O` the old and `V` a passed `verify`. The script describes the columns.
 [The manual](../docs/performance.md#cpu-and-the-highest-rate) has the new build's tables.
 
 `verify` passed in 15 runs of the new build and failed in none: all twelve crowds, and the third run each of `overload`, the climb and the drain on whole cores.
