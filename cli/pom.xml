@@ -11,7 +11,7 @@
   <properties>
     <cloudevents.version>4.0.1</cloudevents.version>
     <tests.parallel>false</tests.parallel>
-    <clusters.per.core>0.67</clusters.per.core>
+    <clusters.per.core>0.5</clusters.per.core>
   </properties>
   <dependencies>
     <dependency>

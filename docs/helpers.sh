@@ -13,13 +13,13 @@ uuid7() {
     sed -E 's/(.{8})(.{4})(.{3})(.{3})/\1-\2-7\3-8\4-/'
 }
 
-# api PATH [CURL OPTION...] sends a request with the storefront's key, and prints the answer's body.
+# send KEY PATH [CURL OPTION...] sends a request, and prints the answer's body.
 # Like a storefront, it repeats a request that was not decided, and one that needs a newer fencing token.
-api() {
+send() {
   local token=0 answer
   for _ in {1..30}; do
-    answer=$(curl -sS -D "$SHOP/last-headers" "$SHOP_URL/v1$1" \
-      -H "Authorization: Bearer $STOREFRONT_KEY" -H "Fencing-Token: $token" "${@:2}") || return
+    answer=$(curl -sS -D "$SHOP/last-headers" "$SHOP_URL/v1$2" \
+      -H "Authorization: Bearer $1" -H "Fencing-Token: $token" "${@:3}") || return
     case $(jq -r .code <<<"$answer") in
       stale_token) token=$(grep -i '^fencing-token:' "$SHOP/last-headers" | tr -cd 0-9) ;;
       unavailable | overloaded) sleep 1 ;;
@@ -27,6 +27,21 @@ api() {
     esac
   done
   printf '%s\n' "$answer"
+}
+
+# api PATH [CURL OPTION...] sends a request with the storefront's key.
+api() {
+  send "$STOREFRONT_KEY" "$@"
+}
+
+# all_pages PATH prints every page of a list that needs the operator's key.
+all_pages() {
+  local cursor='' page
+  while page=$(send "$OPERATOR_KEY" "$1" --get ${cursor:+--data "cursor=$cursor"}); do
+    printf '%s\n' "$page"
+    cursor=$(jq -r '.next_cursor // empty' <<<"$page")
+    [[ -n $cursor ]] || break
+  done
 }
 
 # wait_for PATH CONDITION reads an order once a second, until a condition in jq's language holds.
