@@ -183,13 +183,15 @@ public final class HttpServer implements AutoCloseable {
         return date;
     }
 
-    /** Accounts for requests that are half read and answers that are unsent. Past the limit the caller most in arrears loses. */
+    /** Accounts for requests that are half read and answers that are unsent. Past the limit, of the callers that hold much, the one most in arrears loses. */
     void hold(long bytes) {
         heldBytes += bytes;
         onHeld.accept(bytes);
         if (bytes > 0 && heldBytes > MAX_HELD_BYTES) {
+            // Those who hold less hold under half of it together, and closing one of them would not help.
+            long leastBytes = Math.max(1, heldBytes / callers.size() / 2);
             Caller worst = callers.stream()
-                    .filter(caller -> caller.heldBytes() > 0)
+                    .filter(caller -> caller.heldBytes() >= leastBytes)
                     .max(Comparator.comparingLong(Caller::arrearsBytes))
                     .orElseThrow();
             if (warnedAt != seconds) {

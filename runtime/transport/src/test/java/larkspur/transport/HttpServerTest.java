@@ -324,6 +324,52 @@ class HttpServerTest {
     }
 
     @Test
+    void aCallerThatHoldsLittleOutlastsOneThatTakesMuchAndHoldsMore() throws Exception {
+        HttpResponse large = HttpResponse.of(200, "text/plain", new byte[1 << 20]);
+        BlockingQueue<Exchange> held = new LinkedBlockingQueue<>();
+        HttpServer server = new HttpServer(
+                rig.loop,
+                Rig.ANY_PORT,
+                null,
+                10,
+                exchange -> {
+                    switch (exchange.request().path()) {
+                        case "/taken" -> exchange.respond(large);
+                        case "/held" -> held.add(exchange);
+                        default -> Rig.echo(exchange);
+                    }
+                },
+                Duration.ofHours(1));
+        try (Http2Client busy = new Http2Client(rig.loop, Rig.url(server));
+                Socket modest = Rig.connect(server.address().getPort())) {
+            for (int taken = 0; taken < 150; taken++) {
+                rig.send(busy, HttpRequest.get("/taken", Headers.NONE), Rig.PATIENCE)
+                        .join();
+            }
+            modest.getOutputStream()
+                    .write(
+                            "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+                                    .getBytes(ISO_8859_1));
+            assertThat(modest.getInputStream().read()).isEqualTo('H');
+            List<Exchange> pile = new ArrayList<>();
+            var results = Stream.generate(() -> rig.send(busy, HttpRequest.get("/held", Headers.NONE), Rig.PATIENCE))
+                    .limit(140)
+                    .toList();
+            while (pile.size() < results.size()) {
+                pile.add(held.take());
+            }
+
+            rig.loop.call(() -> {
+                pile.forEach(exchange -> exchange.respond(large));
+                return null;
+            });
+
+            modest.getOutputStream().write("ok".getBytes(ISO_8859_1));
+            assertThat(modest.getInputStream()).asString(ISO_8859_1).endsWith("POST / ok");
+        }
+    }
+
+    @Test
     void tellsTheHandlerWhenAnHttp1CallerLeaves() throws IOException {
         CompletableFuture<Void> abandoned = new CompletableFuture<>();
         HttpServer server = rig.serve(exchange -> exchange.onAbandoned(() -> {
