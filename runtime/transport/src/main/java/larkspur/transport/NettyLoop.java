@@ -3,6 +3,7 @@ package larkspur.transport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -40,6 +41,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final boolean polls;
     private final Poller poller;
     private final Consumer<Throwable> onBug;
+    private final ByteBufAllocator allocator;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
     private long recentNanos;
@@ -69,6 +71,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     NettyLoop(String threadName, Function<Loop, Duration> tickPeriod, boolean polls, Consumer<Throwable> onBug) {
         this.onBug = onBug;
+        this.allocator = new WatchedAllocator(onBug);
         this.polls = polls;
         group = new MultiThreadIoEventLoopGroup(
                 1,
@@ -92,6 +95,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public long readingNanos() {
         return Poller.PERIODS_TO_READ * pollingPeriodNanos();
+    }
+
+    ByteBufAllocator allocator() {
+        return allocator;
     }
 
     Poller poller() {

@@ -51,6 +51,7 @@ final class Sockets {
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_IN_A_TURN))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
+                .childOption(ChannelOption.ALLOCATOR, loop.allocator())
                 .handler(new BacklogCounter(loop))
                 .childHandler(onRegistered(accepted))
                 .register()
@@ -111,6 +112,7 @@ final class Sockets {
                 // Closing discards what the kernel still holds, which could otherwise arrive minutes later.
                 .option(ChannelOption.SO_LINGER, 0)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
+                .option(ChannelOption.ALLOCATOR, loop.allocator())
                 .handler(onRegistered(_ -> {}))
                 .connect(resolved);
         attempt.addListener(_ -> {
