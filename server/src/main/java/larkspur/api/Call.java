@@ -115,6 +115,11 @@ final class Call {
         exchange.onAbandoned(() -> abandoned = true);
     }
 
+    /** Runs the task on a hang-up, in place of what {@link #watchCaller} does. */
+    void onHangUp(Runnable task) {
+        exchange.onAbandoned(task);
+    }
+
     void markAsOperators() {
         operators = true;
     }

@@ -23,7 +23,7 @@ final class IntakeRequest implements Asker<Reply> {
     private final int shard;
     private final Request request;
     private final Duration wait;
-    private final long waitUntilNanos;
+    private long waitUntilNanos;
     private final Cluster.Listener callback;
     private int recalls;
     private boolean wasAnswered;
@@ -51,6 +51,14 @@ final class IntakeRequest implements Asker<Reply> {
         if (!wasAnswered) {
             callback.tookNoEffect();
         }
+    }
+
+    @Override
+    public void mayEndWait(Runnable task) {
+        callback.mayEndWait(() -> {
+            waitUntilNanos = cluster.loop().nanoTime();
+            task.run();
+        });
     }
 
     @Override
@@ -101,24 +109,29 @@ final class IntakeRequest implements Asker<Reply> {
         }
         Request.Builder again = request.toBuilder();
         again.getReadBuilder().setArchiveEdition(edition);
-        cluster.intake()
-                .ask(
-                        shard,
-                        again.build(),
-                        waitLeft(),
-                        reply -> {
-                            cluster.budget().release(customer, bytes);
-                            // The shard doesn't wait if it has archived more meanwhile, since that may be a later copy
-                            // of this order.
-                            boolean waited = reply.hasLookup()
-                                    && (reply.getLookup().getEdition() == edition
-                                            || !waitLeft().isPositive());
-                            answered(waited ? archived : reply);
-                        },
-                        failure -> {
-                            cluster.budget().release(customer, bytes);
-                            failed(failure);
-                        });
+        cluster.intake().ask(shard, again.build(), waitLeft(), new Asker<>() {
+            @Override
+            public void mayEndWait(Runnable task) {
+                IntakeRequest.this.mayEndWait(task);
+            }
+
+            @Override
+            public void answered(Reply reply) {
+                cluster.budget().release(customer, bytes);
+                // The shard doesn't wait if it has archived more meanwhile, since that may be a later copy of this
+                // order.
+                boolean waited = reply.hasLookup()
+                        && (reply.getLookup().getEdition() == edition
+                                || !waitLeft().isPositive());
+                IntakeRequest.this.answered(waited ? archived : reply);
+            }
+
+            @Override
+            public void failed(Requests.Failure failure) {
+                cluster.budget().release(customer, bytes);
+                IntakeRequest.this.failed(failure);
+            }
+        });
     }
 
     /** In whole milliseconds, as the shard counts a wait. A smaller rest would pass for a wait that the shard had cut short. */

@@ -3,13 +3,19 @@ package larkspur.api;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 
-/** A request for a handler, and the responses that it has got. */
-public record RecordedExchange(HttpRequest request, List<HttpResponse> responses) implements Exchange {
+/** A request for a handler, the responses that it has got, and what it does if the caller hangs up. */
+public record RecordedExchange(HttpRequest request, List<HttpResponse> responses, AtomicReference<Runnable> onHangUp)
+        implements Exchange {
+    public RecordedExchange(HttpRequest request, List<HttpResponse> responses) {
+        this(request, responses, new AtomicReference<>(() -> {}));
+    }
+
     public RecordedExchange(HttpRequest request) {
         this(request, new ArrayList<>());
     }
@@ -25,7 +31,9 @@ public record RecordedExchange(HttpRequest request, List<HttpResponse> responses
     }
 
     @Override
-    public void onAbandoned(Runnable task) {}
+    public void onAbandoned(Runnable task) {
+        onHangUp.set(task);
+    }
 
     @Override
     public void closeConnection() {

@@ -1,6 +1,8 @@
 package larkspur.node;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -14,9 +16,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
+import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
@@ -173,6 +177,16 @@ final class LoneNode {
         List<Cluster.Outcome> outcomes = new ArrayList<>();
         requests.forEach(request -> cluster.ask(0, request, wait, outcomes::add));
         return outcomes;
+    }
+
+    HttpApi newApi(Keys keys) {
+        return new HttpApi(
+                ((ClusterView) cluster).loop(),
+                cluster,
+                keys,
+                InstantSource.fixed(START),
+                new SplittableRandom(1),
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }
 
     long heldBytes() {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import larkspur.api.Cluster;
+import larkspur.api.Keys;
+import larkspur.api.RecordedExchange;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.WaitTerms;
@@ -22,6 +24,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
 import larkspur.orders.RulesBench;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
@@ -134,6 +137,21 @@ class ReadFloodTest {
         assertThat(other).singleElement().isInstanceOf(Cluster.Answered.class);
         assertThat(flood.size()).isEqualTo(100_000);
         assertThat(node.heldBytes()).isZero();
+    }
+
+    @Test
+    void aLongPollWhoseCallerHangsUpGivesItsMemoryBack() {
+        String path = "/v1/customers/alice/orders/" + place("alice", "k").getId() + "?after_version=999&wait=60s";
+        var poll = new RecordedExchange(HttpRequest.get(path, Headers.of("authorization", "Bearer shop-key")));
+        node.newApi(Keys.of("shop-key", "ops-key")).handle(poll);
+        node.run(Duration.ofSeconds(5));
+        assertThat(poll.responses()).isEmpty();
+
+        poll.onHangUp().get().run();
+        node.run(Duration.ofSeconds(1));
+
+        assertThat(node.heldBytes()).isZero();
+        assertThat(poll.responses()).extracting(HttpResponse::status).containsExactly(200);
     }
 
     private Order place(String customer, String key) {

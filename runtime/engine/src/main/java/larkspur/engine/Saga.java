@@ -318,6 +318,8 @@ public final class Saga {
             inheritance(id).take(message.getBequest());
         } else if (message.hasQuestion() && requests != null) {
             requests.serve(from, id, message.getQuestion());
+        } else if (message.hasEndWait() && requests != null) {
+            requests.endWait(message.getEndWait());
         } else if (message.hasResponse() && requests != null) {
             requests.take(id.shard(), message.getResponse());
         }

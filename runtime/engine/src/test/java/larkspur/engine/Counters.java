@@ -33,6 +33,8 @@ final class Counters implements RequestHandler<StringValue, UInt64Value> {
     /** How often {@code ten taken} has been asked. */
     int looks;
 
+    Runnable onLook = () -> {};
+
     Counters(boolean source) {
         this.source = source;
     }
@@ -111,6 +113,7 @@ final class Counters implements RequestHandler<StringValue, UInt64Value> {
             }
             case "ten taken" -> {
                 looks++;
+                onLook.run();
                 if (count(tx, "taken") < 10) {
                     tx.awaitChange(COUNTS, ByteString.copyFromUtf8("taken"), taken -> taken.getValue() >= 10);
                 }

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.engine.fence.GroupFence;
+import larkspur.engine.routing.Asker;
 import larkspur.engine.routing.Placement;
 import larkspur.engine.routing.Requests;
 import larkspur.engine.transactions.NodeContext;
@@ -315,6 +316,48 @@ class SagaTest {
         client.get(sink).ask(0, StringValue.of("taken"), Duration.ofSeconds(60), answers::add, answers::add);
         simulation.runFor(Duration.ofMillis(10));
         assertThat(answers).containsExactly(UInt64Value.of(0), UInt64Value.of(0));
+    }
+
+    /** A wait may end while its request is still in the leader's queue. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aForwardedRequestWhoseWaitIsEndedIsAnsweredAtOnce(boolean beforeItBegins) {
+        start(1);
+        assertThat(ask(sink, "taken")).isZero();
+        simulation.runFor(Duration.ofSeconds(1));
+        List<Object> answers = new ArrayList<>();
+        List<Runnable> ends = new ArrayList<>();
+        if (beforeItBegins) {
+            SINK_NODES.forEach(node -> cluster.process(node).setCostOfWork(Duration.ofNanos(1)));
+            sink.onLook = () -> SINK_NODES.forEach(node -> cluster.process(node).spend(Duration.ofMillis(9)));
+            IntStream.range(0, 4)
+                    .forEach(
+                            _ -> client.get(sink).ask(0, StringValue.of("ten taken"), Duration.ZERO, _ -> {}, _ -> {}));
+        }
+        client.get(sink).ask(0, StringValue.of("taken"), Duration.ofSeconds(60), new Asker<>() {
+            @Override
+            public void mayEndWait(Runnable task) {
+                ends.add(task);
+            }
+
+            @Override
+            public void answered(UInt64Value reply) {
+                answers.add(reply);
+            }
+
+            @Override
+            public void failed(Requests.Failure failure) {
+                answers.add(failure);
+            }
+        });
+        if (!beforeItBegins) {
+            simulation.runFor(Duration.ofSeconds(4));
+            assertThat(answers).isEmpty();
+        }
+        ends.forEach(Runnable::run);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(answers).containsExactly(UInt64Value.of(0));
     }
 
     @Test

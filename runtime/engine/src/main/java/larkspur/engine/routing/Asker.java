@@ -23,6 +23,9 @@ public interface Asker<R> {
         return false;
     }
 
+    /** The request may wait for a change. Running the task, at any later time, has it answered without waiting on. */
+    default void mayEndWait(Runnable task) {}
+
     /** Another node leads the shard, and its reply is about to be given. */
     default void forwardedTo(int leader) {}
 

@@ -14,6 +14,7 @@ import larkspur.engine.transactions.NodeContext;
 import larkspur.engine.transactions.OpenTransaction;
 import larkspur.engine.transactions.ServiceStore;
 import larkspur.engine.transactions.StoreId;
+import larkspur.engine.transactions.Watchers;
 import larkspur.engine.v1.Question;
 import larkspur.engine.v1.Response.Trouble;
 import larkspur.platform.FileAbsent;
@@ -74,6 +75,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** The requests that wait for a change. One that is sent again, in case it was lost, must not wait twice. */
     private final Map<Long, Visit> waitingById = new HashMap<>();
 
+    /** The latest requests whose waits were ended before they began, as those of requests that were still queued. */
+    private final SequencedSet<Long> endedEarly = new LinkedHashSet<>();
+
     private int waitingCount;
 
     public RequestServer(
@@ -127,6 +131,16 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         }
     }
 
+    /** Has a request that waits for a change, or is about to, answered as things stand. */
+    void endWait(long id) {
+        Visit visit = waitingById.get(id);
+        if (visit != null) {
+            visit.endWait();
+        } else if (endedEarly.add(id) && endedEarly.size() > Requests.MOST_WAITING) {
+            endedEarly.removeFirst();
+        }
+    }
+
     /** Counts a request that was turned away before it came here, if this node leads the store. */
     void countRefused(StoreId id, int bucket) {
         ServiceStore store = stores.apply(id);
@@ -172,7 +186,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private final ServiceStore store;
         private Q request;
         private final long cameNanos = loop.recentNanos();
-        private final long waitUntilNanos;
+        private long waitUntilNanos;
         private final boolean mayWait;
         private final int term;
         private final Requester<R> requester;
@@ -184,6 +198,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private boolean wasAnswered;
 
         private Loop.@Nullable Timer timer;
+        private Watchers.@Nullable Watch watch;
         private int heldBytes;
         private int fetches;
         private Duration waitedForRoom = Duration.ZERO;
@@ -231,6 +246,13 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
+        void endWait() {
+            waitUntilNanos = cameNanos;
+            if (watch != null) {
+                watch.fire();
+            }
+        }
+
         /** Requests about a whole shard read on the loop, since they are rare and may need very many blocks. */
         private @Nullable RuntimeException attempt() {
             return fetches < ServiceStore.MOST_FETCHES && (!reader.isEmpty() || service.fetchesRows(request))
@@ -256,6 +278,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 awaitRoom();
                 return;
             }
+            if (mayWait && endedEarly.remove(requester.id())) {
+                endWait();
+            }
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.recentNanos() : 0;
             long ageNanos = loop.recentNanos() - cameNanos;
             Optional<Q> followUp = service.followUp(request, reply);
@@ -275,9 +300,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             } else if (waitNanos > 0) {
                 waitingCount++;
                 waitingById.put(requester.id(), this);
+                watch = store.watchers().watch(tx.awaited(), this);
                 timer = loop.schedule(
-                        Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))),
-                        store.watchers().watch(tx.awaited(), this)::fire);
+                        Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))), watch::fire);
             } else {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 // By then the request has left the CPU's cache.

@@ -133,7 +133,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         Route route = routes.computeIfAbsent(shard, Route::new);
-        route.add(new Pending(route, request, wait, asker, isFirst));
+        Pending pending = new Pending(route, request, wait, asker, isFirst);
+        if (!wait.isZero()) {
+            asker.mayEndWait(pending::endWait);
+        }
+        route.add(pending);
         if (!sweeping) {
             sweeping = true;
             sweepLater();
@@ -220,6 +224,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                             service.kindOf(requester.request), _ -> queue.newLane(FORWARDED_WEIGHT, PATIENCE_IN_QUEUE))
                     .submit(requester);
         }
+    }
+
+    /** The node that forwarded this question wants its answer now. */
+    public void endWait(long questionId) {
+        server.endWait(questionId);
     }
 
     public void take(int shard, Response response) {
@@ -476,7 +485,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final long askedNanos = loop.recentNanos();
         private final Route route;
         private final Q request;
-        private final long waitUntilNanos;
+        private long waitUntilNanos;
         private final Asker<R> asker;
         private final boolean writes;
         private Loop.@Nullable Timer deadline;
@@ -509,6 +518,21 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 deadline.cancel();
                 deadline = failAfter(PATIENCE);
                 sendAgain();
+            }
+        }
+
+        void endWait() {
+            if (finished) {
+                return;
+            }
+            waitUntilNanos = 0;
+            if (route.leader.node() == world.node()) {
+                server.endWait(id);
+            } else {
+                router.send(
+                        route.leader.node(),
+                        route.store,
+                        SagaMessage.newBuilder().setEndWait(id));
             }
         }
 
