@@ -32,6 +32,7 @@ resources:
   requests: {cpu: "1", memory: 4Gi}
   limits: {memory: 4Gi}
 
+# For the node's JVM, and not for the commands that you run in its pod.
 javaOptions: ""
 nodeSelector: {}
 tolerations: []

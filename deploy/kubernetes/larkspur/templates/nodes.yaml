@@ -49,6 +49,11 @@ spec:
           command: [bash, -c, "trap exit TERM; sleep infinity & wait"]
           {{- else }}
           command:
+            {{- with .Values.javaOptions }}
+            # As a variable of the container they would reach an operator's commands too, which can't have the node's ports or its heap.
+            - env
+            - {{ printf "LARKSPUR_JAVA_OPTS=%s" . | quote }}
+            {{- end }}
             - /opt/larkspur/deploy/container/start-node
             - $(POD)
             - {{ .Values.zoneLabel | empty | ternary "" "/tmp/zone" | quote }}

@@ -3,7 +3,7 @@
 {{- $founders = append $founders (printf "https://%s-%d.%s:8080" $.Release.Name . (include "larkspur.domain" $)) }}
 {{- end }}
 {{- if lt (int .Values.nodes) (int .Values.founders) }}{{ fail "nodes must be at least as many as founders" }}{{ end }}
-{{- $options := dict "nodes" (join "," $founders) "listen" "0.0.0.0" "data-dir" "/var/lib/larkspur/node" "tls-dir" "/etc/larkspur/tls" "ca" "/etc/larkspur/tls/ca.pem" "java-opts" .Values.javaOptions }}
+{{- $options := dict "nodes" (join "," $founders) "listen" "0.0.0.0" "data-dir" "/var/lib/larkspur/node" "tls-dir" "/etc/larkspur/tls" "ca" "/etc/larkspur/tls/ca.pem" }}
 {{- if .Values.stripeAdapter.enabled }}
 {{- $_ := set $options "payment-url" (printf "https://%s-stripe.%s.svc:9100" .Release.Name .Release.Namespace) }}
 {{- $_ := set $options "provider-ca" "/etc/larkspur/tls/ca.pem" }}
