@@ -242,7 +242,7 @@ public final class PackedBasket {
         return slots[firstSlot(line) + 1];
     }
 
-    long unitPrice(int line) {
+    public long unitPrice(int line) {
         return slots[firstSlot(line) + 2];
     }
 

@@ -149,6 +149,52 @@ class RefundsTest {
                 .containsExactly(UNIT);
     }
 
+    @Test
+    void aRetryTakesTheUnitsThatAFailedRetryHasGivenBack() {
+        charge();
+        String failed = fail(forOneUnit(refund("a", 500)));
+        fail(retry("b", 200, failed));
+
+        assertThat(bench.decide(retry("c", 300, failed)).getRefund().getLinesList())
+                .containsExactly(UNIT);
+    }
+
+    @Test
+    void aPaidPartOfADebtKeepsItsUnitsWhenTheOtherPartComesBack() {
+        charge();
+        String failed = fail(forOneUnit(refund("a", 500)));
+        String first = pay(retry("b", 200, failed));
+        pay(retry("c", 300, failed));
+        pay(forOneUnit(refund("second unit", 500)));
+        bench.decide(returned(first));
+
+        assertThat(bench.decide(forOneUnit(refund("third unit", 500))).getRefusal())
+                .isEqualTo(Refusal.TOO_MANY_UNITS);
+        assertThat(bench.decide(forOneUnit(retry("d", 200, first))).hasRefund()).isTrue();
+    }
+
+    @Test
+    void aRefundForSomethingElseLeavesADebtItsUnits() {
+        charge();
+        String failed = fail(forOneUnit(refund("a", 500)));
+        pay(forSomethingElse(forOneUnit(refund("second unit", 500))));
+
+        assertThat(bench.decide(forSomethingElse(forOneUnit(refund("third unit", 500))))
+                        .getRefusal())
+                .isEqualTo(Refusal.TOO_MANY_UNITS);
+        assertThat(bench.decide(retry("b", 500, failed)).getRefund().getLinesList())
+                .containsExactly(UNIT);
+    }
+
+    @Test
+    void theKeyOfAPlainRefundMakesNoRetry() {
+        charge();
+        String failed = fail(refund("a", 500));
+        pay(refund("b", 500));
+
+        assertThat(bench.decide(retry("b", 500, failed)).getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+    }
+
     /** Release 0.6.0 would not put the row back if it led when the open refund failed. */
     @Test
     void aFailedRefundKeepsItsRowWhileARefundIsOpen() {
@@ -180,6 +226,31 @@ class RefundsTest {
     private Request.Builder retry(String key, long amount, String failed) {
         Request.Builder request = refund(key, amount);
         request.getRefundBuilder().getDetailsBuilder().getRetryOfBuilder().addIds(failed);
+        return request;
+    }
+
+    private String pay(Request.Builder refund) {
+        return settle(refund, "refunded");
+    }
+
+    private String fail(Request.Builder refund) {
+        return settle(refund, "not_refunded");
+    }
+
+    private String settle(Request.Builder refund, String result) {
+        String id = bench.decide(refund).getRefund().getId();
+        bench.payment.answer(result);
+        return id;
+    }
+
+    private Request.Builder returned(String id) {
+        Request.Builder request = Request.newBuilder();
+        request.getReturnedRefundBuilder().setOrder(RulesBench.nameOf(order)).setId(id);
+        return request;
+    }
+
+    private static Request.Builder forSomethingElse(Request.Builder request) {
+        request.getRefundBuilder().getDetailsBuilder().getRetryOfBuilder();
         return request;
     }
 

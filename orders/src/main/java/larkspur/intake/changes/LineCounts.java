@@ -69,7 +69,7 @@ public final class LineCounts {
         return fitting;
     }
 
-    private static Map<Integer, Long> byLine(Stream<List<LineUnits>> changes) {
+    static Map<Integer, Long> byLine(Stream<List<LineUnits>> changes) {
         return changes.flatMap(List::stream)
                 .collect(Collectors.groupingBy(LineUnits::getLine, Collectors.summingLong(LineUnits::getQuantity)));
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
@@ -43,21 +44,36 @@ public final class OwedRefunds {
                 refundable -= refund.getAmount();
             }
         }
+        // These are certain, so they go first. What they leave shows which debt another refund has paid, even if a
+        // restore has lost the times.
+        for (Refund refund : byTime) {
+            if (refund.getRetryOf().getIdsCount() == 1) {
+                takeOver(
+                        debts,
+                        refund.getAmount(),
+                        failed -> failed.getId().equals(refund.getRetryOf().getIds(0)));
+            }
+        }
         Set<Refund> earlier = new HashSet<>();
         for (Refund refund : byTime) {
             List<String> retried = refund.getRetryOf().getIdsList();
             if (retried.isEmpty()) {
-                if (namesNoNewUnit(refund, named, ordered)) {
-                    Predicate<Refund> possible = failed -> earlier.contains(failed) && shareALine(refund, failed);
+                Map<Integer, Long> again = namedAgain(refund, named, ordered);
+                if (!again.isEmpty()) {
+                    Predicate<Refund> possible = failed -> earlier.contains(failed)
+                            && failed.getLinesList().stream().anyMatch(units -> again.containsKey(units.getLine()));
                     // A refund that came back only later was not meant, if another was owed by then.
                     Predicate<Refund> likely = possible.and(
                             failed -> debts.getOrDefault(failed, 0L) > 0 && hadFailedBefore(failed, refund));
-                    takeOver(debts, refund, debts.keySet().stream().anyMatch(likely) ? likely : possible);
+                    takeOver(
+                            debts,
+                            shareOf(again, refund, ordered),
+                            debts.keySet().stream().anyMatch(likely) ? likely : possible);
                 }
                 refund.getLinesList()
                         .forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
-            } else {
-                takeOver(debts, refund, failed -> retried.contains(failed.getId()));
+            } else if (retried.size() > 1) {
+                takeOver(debts, refund.getAmount(), failed -> retried.contains(failed.getId()));
             }
             earlier.add(refund);
         }
@@ -76,11 +92,11 @@ public final class OwedRefunds {
         return of(refunds, order.state().total, () -> Amendments.basketOf(order));
     }
 
-    private static void takeOver(Map<Refund, Long> debts, Refund later, Predicate<Refund> isRetried) {
-        long left = later.getAmount();
+    private static void takeOver(Map<Refund, Long> debts, long amount, Predicate<Refund> isRetried) {
+        long left = amount;
         List<Map.Entry<Refund, Long>> retried = debts.entrySet().stream()
                 .filter(debt -> isRetried.test(debt.getKey()))
-                .sorted(Comparator.comparing(debt -> debt.getValue() != later.getAmount()))
+                .sorted(Comparator.comparing(debt -> debt.getValue() != amount))
                 .toList();
         for (Map.Entry<Refund, Long> debt : retried) {
             long taken = Math.min(left, debt.getValue());
@@ -89,20 +105,34 @@ public final class OwedRefunds {
         }
     }
 
-    /** A restore may have lost the order's lines, and then nothing is known of its units. */
-    private static boolean namesNoNewUnit(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
-        return refund.getLinesList().stream()
-                .map(LineUnits::getLine)
-                .allMatch(line -> line < ordered.lines() && named.getOrDefault(line, 0L) >= ordered.quantity(line));
+    /** The refund's units that can only be some which earlier refunds have named, by line. Of lines that a restore has lost, nothing is known. */
+    private static Map<Integer, Long> namedAgain(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
+        Map<Integer, Long> again = new HashMap<>();
+        for (LineUnits units : refund.getLinesList()) {
+            if (units.getLine() >= ordered.lines()) {
+                return Map.of();
+            }
+            long unnamed = Math.max(0, ordered.quantity(units.getLine()) - named.getOrDefault(units.getLine(), 0L));
+            if (units.getQuantity() > unnamed) {
+                again.put(units.getLine(), units.getQuantity() - unnamed);
+            }
+        }
+        return again;
+    }
+
+    /** The part of a refund's amount that falls on some of its units, by their prices. Free units share it evenly. */
+    private static long shareOf(Map<Integer, Long> some, Refund refund, PackedBasket ordered) {
+        Map<Integer, Long> all = LineCounts.byLine(Stream.of(refund.getLinesList()));
+        return Math.round(refund.getAmount() * (worthOf(some, ordered) / worthOf(all, ordered)));
+    }
+
+    private static double worthOf(Map<Integer, Long> units, PackedBasket ordered) {
+        return units.entrySet().stream()
+                .mapToDouble(line -> (double) line.getValue() * Math.max(1, ordered.unitPrice(line.getKey())))
+                .sum();
     }
 
     private static boolean hadFailedBefore(Refund failed, Refund later) {
         return failed.getSettledAt() != 0 && failed.getSettledAt() <= later.getRequestedAt();
-    }
-
-    private static boolean shareALine(Refund later, Refund failed) {
-        List<Integer> lines =
-                failed.getLinesList().stream().map(LineUnits::getLine).toList();
-        return later.getLinesList().stream().anyMatch(units -> lines.contains(units.getLine()));
     }
 }

@@ -1,12 +1,9 @@
 package larkspur.intake.changes;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.OrderEvent.RefundAnswered;
@@ -158,7 +155,8 @@ public final class Refunds {
                         > MOST_BYTES) {
             return Refusals.of(Refusal.TOO_MANY_REFUNDS);
         }
-        Optional<Reply.Builder> refusal = LineCounts.refusal(order, linesOf(state.refunds), details.getLinesList())
+        Optional<Reply.Builder> refusal = LineCounts.refusal(
+                        order, linesBeside(order, state.refunds, details), details.getLinesList())
                 .or(() -> RefusalFence.challenge(tx, attempt));
         if (refusal.isPresent()) {
             return refusal.get();
@@ -177,25 +175,14 @@ public final class Refunds {
 
     /** A retry that names no lines is for the units of the refunds that it tries again, unless another retry has taken those over. */
     private static Refund withRetriedLines(StoredOrder order, Refund details) {
-        if (!leavesLinesOut(details)) {
+        if (!RefundedUnits.isRetryWithoutLines(details)) {
             return details;
         }
-        List<String> retried = details.getRetryOf().getIdsList();
         List<Refund> refunds = order.state().refunds;
-        SortedMap<Integer, Long> units = new TreeMap<>();
-        for (Refund refund : refunds) {
-            int sign = (retried.contains(refund.getId()) ? 1 : 0)
-                    - (Collections.disjoint(retried, refund.getRetryOf().getIdsList()) ? 0 : 1);
-            refund.getLinesList()
-                    .forEach(line -> units.merge(line.getLine(), sign * (long) line.getQuantity(), Long::sum));
-        }
+        var wanted = new RefundedUnits(refunds).leftOf(details.getRetryOf().getIdsList());
         return details.toBuilder()
-                .addAllLines(LineCounts.thatFit(order, linesOf(refunds), units))
+                .addAllLines(LineCounts.thatFit(order, linesBeside(order, refunds, details), wanted))
                 .build();
-    }
-
-    private static boolean leavesLinesOut(Refund details) {
-        return details.getLinesCount() == 0 && details.getRetryOf().getIdsCount() > 0;
     }
 
     /** Whether each of the refunds that a new one tries again is still owed, and all together at least its amount. */
@@ -214,16 +201,15 @@ public final class Refunds {
         return refunds.stream().filter(RefundLists::isWished).anyMatch(wish -> {
             List<Refund> others =
                     refunds.stream().filter(other -> !other.equals(wish)).toList();
-            return LineCounts.refusal(order, linesOf(others), wish.getLinesList())
+            return LineCounts.refusal(order, linesBeside(order, others, wish), wish.getLinesList())
                             .isPresent()
                     || !isOwed(order, others, wish.getRetryOf().getIdsList(), wish.getAmount());
         });
     }
 
-    private static Stream<List<LineUnits>> linesOf(List<Refund> refunds) {
-        return refunds.stream()
-                .filter(refund -> refund.getStatus() != Refund.Status.FAILED)
-                .map(Refund::getLinesList);
+    private static Stream<List<LineUnits>> linesBeside(StoredOrder order, List<Refund> refunds, Refund further) {
+        return new RefundedUnits(refunds)
+                .takenBeside(further, OwedRefunds.of(order, refunds).keySet());
     }
 
     private static Refund settledNow(Transaction tx, Refund refund) {
@@ -232,14 +218,15 @@ public final class Refunds {
                 : refund.toBuilder().setSettledAt(LineCounts.now(tx)).build();
     }
 
-    /** A restore or an erasure may have taken the reason and the metadata, so those are compared only if they are there. */
+    /** A restore or an erasure may have taken the reason, the metadata, or the note with its time, so those are compared only if they are there. */
     private static Reply.Builder repeat(StoredOrder order, Refund earlier, RefundOrder request) {
         long asked = request.getAmount();
         Refund details = request.getDetails();
         if ((asked == 0 ? !earlier.getRest() : asked != earlier.getAmount())
-                || !((earlier.hasRetryOf() && leavesLinesOut(details))
+                || !((earlier.hasRetryOf() && RefundedUnits.isRetryWithoutLines(details))
                         || earlier.getLinesList().equals(details.getLinesList()))
-                || (earlier.hasRetryOf() && !earlier.getRetryOf().equals(details.getRetryOf()))
+                || ((earlier.hasRetryOf() || earlier.getRequestedAt() != 0)
+                        && !earlier.getRetryOf().equals(details.getRetryOf()))
                 || !(earlier.getReason().isEmpty() || earlier.getReason().equals(details.getReason()))
                 || !(earlier.getMetadata().isEmpty() || earlier.getMetadata().equals(details.getMetadata()))) {
             return Refusals.of(Refusal.KEY_REUSED);

@@ -48,7 +48,9 @@ record CardRequest(Request request) implements OrderChange {
     private Reply.Builder answer(StoredOrder order) {
         Optional<PaymentWait.Card> earlier =
                 Cards.find(order.state(), request.getActionKey(), request.getPaymentToken());
-        if (earlier.isPresent()) {
+        // A card that a restore has lost is known only by its token. If the order is asking for a card, the shopper may
+        // be giving that one anew.
+        if (earlier.isPresent() && (earlier.get().getKey() != 0 || !PaymentWaits.needsCard(order))) {
             return repeat(order, earlier.get());
         }
         if (!PaymentWaits.needsCard(order)) {

@@ -99,10 +99,41 @@ class OwedRefundsTest {
     }
 
     @Test
+    void aRefundOfBothUnitsPaysTheDebtOfOne() {
+        Refund both = refund(2, REFUNDED, 80).toBuilder()
+                .addLines(LineUnits.newBuilder().setLine(ONE_OF_TWO_MUGS).setQuantity(2))
+                .build();
+
+        assertThat(owed(refund(1, FAILED, 40, ONE_OF_TWO_MUGS), both)).isEmpty();
+    }
+
+    @Test
+    void aRefundThatNamesAFurtherItemPaysADebtWithItsShareForTheFirst() {
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 80, TEAPOT, TRAY)))
+                .isEmpty();
+        assertThat(owed(refund(1, FAILED, 40, TEAPOT), refund(2, REFUNDED, 60, TEAPOT, TRAY)))
+                .isEqualTo(Map.of("1", 10L));
+    }
+
+    @Test
     void aDebtOutlastsARestoreThatLosesTheTimeOfItsFailure() {
         Refund recovered = refund(1, FAILED, 10).toBuilder().clearSettledAt().build();
 
         assertThat(owed(recovered, refund(2, REFUNDED, 15))).isEqualTo(Map.of("1", 10L));
+    }
+
+    @Test
+    void paidDebtsStayPaidAfterARestoreThatLosesTheTimesOfTheirFailures() {
+        assertThat(owed(
+                        refund(1, FAILED, 40, ONE_OF_TWO_MUGS).toBuilder()
+                                .clearSettledAt()
+                                .build(),
+                        refund(2, FAILED, 40, ONE_OF_TWO_MUGS).toBuilder()
+                                .clearSettledAt()
+                                .build(),
+                        refund(3, REFUNDED, 40, ONE_OF_TWO_MUGS),
+                        retry(refund(4, REFUNDED, 40, ONE_OF_TWO_MUGS), "1")))
+                .isEmpty();
     }
 
     @Test

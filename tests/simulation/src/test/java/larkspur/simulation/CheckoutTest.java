@@ -399,6 +399,23 @@ class CheckoutTest {
         });
     }
 
+    @Test
+    void aCardThatARestoreHasLostCanBeGivenAgain() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 4, Duration.ofMinutes(15));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.decide(givingCard(order, "a", "tok_decline_2"));
+            restoreWithoutAReplay(shop, copy);
+            shop.intervene("replay", order);
+
+            assertThat(shop.decide(givingCard(order, "b", "tok_decline_2")).getHttpStatus())
+                    .isEqualTo(202);
+
+            assertThat(tokensTried(shop)).containsExactly("tok_decline", "tok_decline_2", "tok_decline_2");
+            shop.intervene("cancel", order);
+        });
+    }
+
     private static void restoreWithoutAReplay(Shop shop, Backups.Copy copy) {
         shop.world.recoveries.leaveParked();
         shop.restore(copy);
