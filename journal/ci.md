@@ -70,3 +70,13 @@ that have no such limit, and fails if one has no evidence. It still gives up if 
 - The warm-up's test gave it 12 s by the clock, in which no order settled beside other tests. It now runs alone in its JVM, as it did before.
 - `RowsTest` sometimes found no damage in a table that it had spoiled, which looked like a skipped checksum. The table's rows counted as replacing others, so a merge had
   written a sound copy meanwhile. In a loop on four threads it failed at least 6 times in 800, and with rows that replace none, never in 1,600.
+
+## Two rounds
+
+Release 0.7.0 has about five times the tests' CPU of the table above. On a host that was two to three times slower than usual, five lanes failed in one run of 2,031 s, with a load average near 90. All five drive real clusters. Thirteen of those shared sixteen cores, and the pages had three clusters and three browsers on four.
+
+- The pages' failure was repeated with three copies of its test on two cores, where two failed. They waited for an all-clear, which a starved cluster rightly never gives.
+- The manual's failure was the guide's own. It read only the first page of a list, and a page ends after a second even if it is empty. That showed again on two cores. A walk through 24 idle shards took 0.03 to 1.05 s there, in 0.6.0 as in 0.7.0.
+- Linux shares the CPU between sessions before it does between threads, and every node has a session of its own. All lanes had one between them, so a single node weighed as much as all the tests' commands and browsers together.
+
+So the real clusters now run first and alone, with two or three cores each and a session for each group of lanes. The lanes that only compute follow on all cores. A run that fails ends with three lines for each failed lane, since the causes of two were lost with the middle of the output.

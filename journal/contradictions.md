@@ -23,3 +23,16 @@ A model reader listed 19 places in the manual of 0.4.0, which were settled by re
 | 17 | A free order's notes | They all go to the warehouse since K90's fix | `orders.py` |
 | 18 | How old a look-up's calls are | As old as the adapter must keep them | Only read |
 | 19 | What `check-provider` tests | An adapter's answers, and not its crashes. The help claimed all | Only read |
+
+## The manual of 0.6.0 (B97)
+
+A model reader listed 18 more places. These were settled by reading, and none was run again for this.
+
+| Places | What became of them |
+|---|---|
+| A failed node's 2 s, accepts in planned changes, one bad order, and a dead shard's loans | The guarantees stand as they were, and the known issues name the cases that break them |
+| A pass at a full backlog, a 4xx that had passed a wait, splits side by side, and 10 s more at a cold start | The code was mended |
+| What the backlog counts, the answer to a late pass, a card's 202 in an outage, `waiting_full` in OpenAPI, and a renewal's missing event | The page that lacked the fact has it now |
+| The replay that nobody asks for, a timeout that cancels a stuck order, and the backup's copy of erased data | The guarantees' words already allowed each, and now point to it |
+| "Limits that no system could remove", and known issues that "cost time" | Both claims were too wide, and are corrected |
+| The feed has "every event of every order" | Still open. An order from before the feed was on has no later events either |

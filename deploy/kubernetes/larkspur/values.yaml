@@ -32,7 +32,7 @@ resources:
   requests: {cpu: "1", memory: 4Gi}
   limits: {memory: 4Gi}
 
-# For the node's JVM, and not for the commands that you run in its pod.
+# For the node's JVM. The commands that you run in its pod take their flags from options.java-opts.
 javaOptions: ""
 nodeSelector: {}
 tolerations: []
