@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import larkspur.replication.Machine;
 
@@ -47,8 +48,8 @@ final class ThreadPriorities {
                     Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
-    /** A thread, as the kernel knows it. */
-    record Task(int id, String name, long cpuNanos) {}
+    /** A thread, as the kernel knows it: for how long it has run, and has waited for a core. */
+    record Task(int id, String name, long cpuNanos, long waitNanos) {}
 
     private List<Task> before = List.of();
     private boolean warm;
@@ -111,7 +112,10 @@ final class ThreadPriorities {
 
     /** Takes the threads once in each period, and returns those that should give way to the loop. */
     List<Task> background(List<Task> now) {
-        warm |= share(LOOP, now) > BUSY_SHARE && share(COMPILERS, now) < BUSY_SHARE / 2;
+        // Where other programs take most of the core, the compilers get little of it however much they have to do.
+        double available = 1 - share(LOOP, Task::waitNanos, now);
+        warm |= share(LOOP, Task::cpuNanos, now) > BUSY_SHARE
+                && share(COMPILERS, Task::cpuNanos, now) < available * BUSY_SHARE / 2;
         before = now;
         return now.stream()
                 .filter(task -> WORKERS.matcher(task.name).matches()
@@ -119,13 +123,13 @@ final class ThreadPriorities {
                 .toList();
     }
 
-    private double share(Pattern names, List<Task> now) {
+    private double share(Pattern names, ToLongFunction<Task> time, List<Task> now) {
         long spentNanos = now.stream()
                 .filter(task -> names.matcher(task.name).matches())
-                .mapToLong(task -> task.cpuNanos
+                .mapToLong(task -> time.applyAsLong(task)
                         - before.stream()
                                 .filter(old -> old.id == task.id)
-                                .mapToLong(Task::cpuNanos)
+                                .mapToLong(time)
                                 .sum())
                 .sum();
         return (double) spentNanos / PERIOD.toNanos();
@@ -137,11 +141,12 @@ final class ThreadPriorities {
         for (String id : Objects.requireNonNullElse(THREADS.toFile().list(), new String[0])) {
             Path folder = THREADS.resolve(id);
             try {
+                String[] times = Files.readString(folder.resolve("schedstat")).split(" ", 3);
                 tasks.add(new Task(
                         Integer.parseInt(id),
                         Files.readString(folder.resolve("comm")).strip(),
-                        Long.parseLong(
-                                Files.readString(folder.resolve("schedstat")).split(" ", 2)[0])));
+                        Long.parseLong(times[0]),
+                        Long.parseLong(times[1])));
             } catch (IOException _) {
                 // The thread has ended.
             }

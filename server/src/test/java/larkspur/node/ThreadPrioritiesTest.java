@@ -24,6 +24,12 @@ class ThreadPrioritiesTest {
     }
 
     @Test
+    void aCompilerThatGetsLittleOnlyBecauseTheWholeNodeDoesIsSpared() {
+        assertThat(lowered(600, 4400, 200)).containsExactly("merges");
+        assertThat(lowered(1200, 8800, 210)).containsExactly("C2 CompilerThre", "merges");
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void theKernelLowersTheCheckpointsThreadAndNoOther() throws Exception {
         int usual = niceOfThisThread();
@@ -56,12 +62,16 @@ class ThreadPrioritiesTest {
     }
 
     private List<String> lowered(long loopMillis, long compilerMillis) {
+        return lowered(loopMillis, 0, compilerMillis);
+    }
+
+    private List<String> lowered(long loopMillis, long loopWaitMillis, long compilerMillis) {
         return priorities
                 .background(List.of(
-                        new Task(1, "loop-1-1", loopMillis * 1_000_000),
-                        new Task(2, "C2 CompilerThre", compilerMillis * 1_000_000),
-                        new Task(3, "merges", 0),
-                        new Task(4, "relief-merges", 0)))
+                        new Task(1, "loop-1-1", loopMillis * 1_000_000, loopWaitMillis * 1_000_000),
+                        new Task(2, "C2 CompilerThre", compilerMillis * 1_000_000, 0),
+                        new Task(3, "merges", 0, 0),
+                        new Task(4, "relief-merges", 0, 0)))
                 .stream()
                 .map(Task::name)
                 .toList();
