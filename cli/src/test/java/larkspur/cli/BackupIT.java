@@ -101,6 +101,8 @@ class BackupIT {
                     .contains("with the archive " + archive);
             requireRecovered(cluster, orders);
             assertThat(cluster.run("settings").succeeded().out()).contains(archive.toString(), "888");
+            // A recovery begins a new base, for which a node that stops would wait only a few seconds.
+            awaitBackup(cluster);
 
             cluster.run("down").succeeded();
             cluster.run("restore", "--from=" + backup, "--detached").succeeded();
@@ -157,7 +159,7 @@ class BackupIT {
             await().atMost(Run.PATIENCE)
                     .ignoreExceptions()
                     .until(() -> Disks.find(elsewhere, "**/manifest").size() > 1);
-            await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));
+            awaitBackup(cluster);
             node.destroyForcibly().onExit().join();
 
             cluster.run("restore", from).succeeded();
@@ -207,8 +209,12 @@ class BackupIT {
         assertThat(cluster.payment().stats().at("/executed/capture").asInt()).isEqualTo(orders.size());
     }
 
-    private static List<JsonNode> place(TestCluster cluster, int first) {
+    private static void awaitBackup(TestCluster cluster) {
         await().atMost(Run.PATIENCE).until(() -> cluster.run("status").out().contains(" s behind"));
+    }
+
+    private static List<JsonNode> place(TestCluster cluster, int first) {
+        awaitBackup(cluster);
         Storefront shop = cluster.storefront(0);
         return IntStream.range(first, first + 30)
                 .mapToObj(number -> shop.place("customer-" + number, Basket.PLAIN))

@@ -3,17 +3,21 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code demo} and {@code chaos}, which bring their own cluster and take it away again. */
 class DemoIT {
+    /** Each of these commands limits every one of its own waits, and then names the one that failed. */
+    private static final Duration WHOLE_RUN = Duration.ofMinutes(20);
+
     @TempDir
     Path temp;
 
     @Test
     void theSalePassesAndLeavesNothingBehind() throws Exception {
-        Run demo = Run.of(command("demo"), "").succeeded();
+        Run demo = Run.of(command("demo"), "", WHOLE_RUN).succeeded();
 
         assertThat(demo.out()).containsSubsequence("goes down", "is back", "SIGKILL", "starts again", "PASSED");
         assertNothingIsLeft();
@@ -34,7 +38,10 @@ class DemoIT {
 
     @Test
     void aShortChaosPassesAndLeavesNothingBehind() throws Exception {
-        Run chaos = Run.of(command("chaos", "--seed=1", "--rate=50", "--faults=mute,freeze,roll-back,corrupt-log"), "")
+        Run chaos = Run.of(
+                        command("chaos", "--seed=1", "--rate=50", "--faults=mute,freeze,roll-back,corrupt-log"),
+                        "",
+                        WHOLE_RUN)
                 .succeeded();
 
         assertThat(chaos.out())
@@ -45,7 +52,7 @@ class DemoIT {
 
     private ProcessBuilder command(String... arguments) {
         var command = Run.command(arguments);
-        command.environment().put("LARKSPUR_JAVA_OPTS", "-Djava.io.tmpdir=" + temp);
+        command.environment().merge("LARKSPUR_JAVA_OPTS", " -Djava.io.tmpdir=" + temp, String::concat);
         return command;
     }
 

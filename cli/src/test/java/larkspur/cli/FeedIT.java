@@ -18,9 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -61,7 +63,7 @@ class FeedIT {
             new Thread(load).start();
             int kills = 0;
             do {
-                disturb(broker, kills++ % TestCluster.NODES);
+                disturb(broker, kills++ % TestCluster.NODES, load);
             } while (!load.isDone() && accepted() < (long) RATE * SECONDS / 4 * 3);
             load.get().succeeded();
             awaitStatus(status -> status.at("/backlog/moving").asLong()
@@ -277,13 +279,20 @@ class FeedIT {
     }
 
     /** Kills a node while it sends, and the broker while the next leader does. Orders must go on without both. */
-    private void disturb(Broker broker, int node) throws Exception {
-        awaitMoreOrders(2 * RATE);
+    private void disturb(Broker broker, int node, Future<?> load) throws Exception {
+        Storefront shop = cluster.storefront((node + 1) % TestCluster.NODES);
+        // On a busy machine the load may be over before it has placed as many orders as are waited for.
+        Runnable sell = () -> {
+            if (load.isDone()) {
+                IntStream.range(0, 10).forEach(customer -> shop.place("late-" + customer, Storefront.Basket.PLAIN));
+            }
+        };
+        awaitMoreOrders(2 * RATE, sell);
         cluster.kill(node);
-        awaitMoreOrders(RATE);
+        awaitMoreOrders(RATE, sell);
         broker.kill();
-        awaitMoreOrders(RATE);
-        awaitStatus(status -> status.at("/feed/events").asLong() >= RATE);
+        awaitMoreOrders(RATE, sell);
+        awaitStatus(status -> status.at("/feed/events").asLong() >= RATE, sell);
         broker.start();
         // In a longer run, shards also move to a fourth node and back.
         cluster.run("up", "--nodes=" + (TestCluster.NODES + node % 2)).succeeded();
@@ -292,9 +301,9 @@ class FeedIT {
     }
 
     /** Or until the load has no more to offer. */
-    private void awaitMoreOrders(int count) {
+    private void awaitMoreOrders(int count, Runnable meanwhile) {
         long wanted = Math.min(accepted() + count, (long) RATE * SECONDS / 10 * 9);
-        awaitStatus(status -> status.at("/backlog/accepted").asLong() >= wanted);
+        awaitStatus(status -> status.at("/backlog/accepted").asLong() >= wanted, meanwhile);
     }
 
     private long accepted() {
@@ -302,13 +311,20 @@ class FeedIT {
     }
 
     private JsonNode awaitStatus(Predicate<JsonNode> wanted) {
+        return awaitStatus(wanted, () -> {});
+    }
+
+    private JsonNode awaitStatus(Predicate<JsonNode> wanted, Runnable meanwhile) {
         Api api = new Api(
                 List.of(cluster.url(0), cluster.url(1)),
                 cluster.file().path("operator_key").asString(),
                 cluster.trust());
         return await().atMost(Run.PATIENCE)
                 .until(
-                        () -> api.get("/v1/cluster"),
+                        () -> {
+                            meanwhile.run();
+                            return api.get("/v1/cluster");
+                        },
                         status -> status.at("/backlog/unanswered_shards").isEmpty() && wanted.test(status));
     }
 

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 /** A command that has run to its end as a real process. */
 record Run(int exitCode, String out, String err) {
     /** Only a hang should ever reach it, also on a busy machine. */
-    static final Duration PATIENCE = Duration.ofMinutes(5);
+    static final Duration PATIENCE = Duration.ofMinutes(10);
 
     static ProcessBuilder command(String... arguments) {
         var builder = new ProcessBuilder(Launcher.command(List.of(arguments)));

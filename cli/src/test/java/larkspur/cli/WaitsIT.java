@@ -107,7 +107,9 @@ class WaitsIT {
                         "tok_123",
                         Address.of("A. Shopper", "1 High Street", "Springfield", "12345", "US"))
                 .withWaits(WaitTerms.of("fraud", WaitTerms.Before.STOCK, Duration.ofDays(1), WaitTerms.Then.CANCEL));
-        return ((Placement.Accepted) shop.place("ada", "key-" + price, order)).order();
+        Placement placed = await().atMost(Run.PATIENCE)
+                .until(() -> shop.place("ada", "key-" + price, order), Placement.Accepted.class::isInstance);
+        return ((Placement.Accepted) placed).order();
     }
 
     private static Process startService(TestCluster cluster) throws Exception {

@@ -40,7 +40,7 @@ class WebhookIT {
             await().atMost(Run.PATIENCE).until(() -> receiver.events.size() > 500);
             cluster.kill(1);
             load.get().succeeded();
-            await().atMost(Run.PATIENCE).until(() -> isAtRest(status(cluster)));
+            JsonNode atRest = await().atMost(Run.PATIENCE).until(() -> status(cluster), WebhookIT::isAtRest);
 
             Map<String, Integer> counts = new HashMap<>();
             Set<String> seen = new HashSet<>();
@@ -50,7 +50,7 @@ class WebhookIT {
                             .isEqualTo(counts.merge(event.path("subject").asString(), 1, Integer::sum));
                 }
             }
-            assertThat(counts).hasSize(status(cluster).at("/backlog/accepted").asInt());
+            assertThat(counts).hasSize(atRest.at("/backlog/accepted").asInt());
             assertThat(counts.get(order.path("id").asString())).isGreaterThanOrEqualTo(5);
             assertThat(receiver.events.toString()).doesNotContain("tok_", "line1");
             assertThat(Path.of(cluster.node(0).path("log").asString()))
