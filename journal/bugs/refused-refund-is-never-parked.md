@@ -33,4 +33,4 @@ The adapter could commit a refund's plan without its list, and leave the key in 
 
 - A capture in doubt can't be dismissed. A dismissal promises that the card is not charged, but the request may yet execute, and the only way to close its key at Stripe is to send it again, which any later recovery would do. The protocol has no call that takes a capture back.
 - Recovery now also hands an authorization's, reservation's or booking's key to its step, if that very call is what the order does next (`aRefusedAuthorizationDoesNotHideItsOrder`, `aForwardCallThatRecoveryLeftOpenTakesEffectOnce`, and `changes-and-keys/open_forward_key.py` on real processes).
-  Any other such key still hides its order. A lost order is confirmed or cancelled by its booking's outcome, and no plan of recovery can say "it depends" (`aLostOrderIsShownThoughItsBookingHasNoOutcome`). For stuck and cancelled orders, and renewals, no fix was tried.
+  Lost and cancelled orders, and renewals, had [a later fix](call-without-an-outcome-hides-its-order.md).

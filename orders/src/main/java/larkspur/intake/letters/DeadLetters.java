@@ -106,6 +106,13 @@ public final class DeadLetters {
         }
     }
 
+    /** Files the letter of a capture that recovery parks, under the reason for which its order had been stuck. */
+    public static void fileCaptureOfStuckOrder(StoredOrder order, Reason reason, String error) {
+        removeIf(order, letter -> letter.getStep() == Step.PAYMENT);
+        Letter letter = Trouble.letter(Step.PAYMENT, reason, false);
+        add(order, letter.toBuilder().setOfStuckOrder(true).build(), error);
+    }
+
     private static void add(StoredOrder order, Letter letter, String error) {
         Transaction tx = order.tx();
         keep(order, Stream.concat(order.state().trouble.letters().stream(), Stream.of(letter)));
@@ -148,7 +155,7 @@ public final class DeadLetters {
 
     /** Whether a final order's parked call is known not to have executed, so that an operator may give it up. */
     public static boolean isDismissible(Letter letter) {
-        return letter.getReason() == Reason.PROVIDER_REFUSED || RestoreMarks.isReasonOf(letter);
+        return letter.getReason() == Reason.PROVIDER_REFUSED || RestoreMarks.isOfRecovery(letter);
     }
 
     public static void removeAll(StoredOrder order) {

@@ -12,16 +12,18 @@ import larkspur.intake.v1.Status;
 public final class RestoreMarks {
     private RestoreMarks() {}
 
-    public static boolean isReasonOf(Letter letter) {
-        return letter.getReason() == Reason.RESTORED || letter.getReason() == Reason.DELAYED;
+    public static boolean isOfRecovery(Letter letter) {
+        return letter.getReason() == Reason.RESTORED
+                || letter.getReason() == Reason.DELAYED
+                || letter.getOfStuckOrder();
     }
 
     /** Why the order's capture waits for an operator though it has not failed, or no reason if it does not. */
     public static Reason reasonOfCapture(OrderState order) {
         if (order.charge == Charge.CHARGING) {
             for (Letter letter : order.trouble.letters()) {
-                if (isReasonOf(letter)) {
-                    return letter.getReason();
+                if (isOfRecovery(letter)) {
+                    return letter.getReason() == Reason.DELAYED ? Reason.DELAYED : Reason.RESTORED;
                 }
             }
         }

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,10 +93,7 @@ public final class OrderRecovery implements RecoveryRules {
 
     private final Consumer<Transaction> stopJobs;
 
-    private final Supplier<Duration> retryBudget;
-
-    public OrderRecovery(Supplier<Duration> retryBudget, Consumer<Transaction> stopJobs) {
-        this.retryBudget = retryBudget;
+    public OrderRecovery(Consumer<Transaction> stopJobs) {
         this.stopJobs = stopJobs;
     }
 
@@ -368,9 +364,9 @@ public final class OrderRecovery implements RecoveryRules {
     }
 
     /** This holds at any cluster version, since the lost history may have raised it. */
-    private Optional<ByteString> parkOverdue(Transaction tx, ByteString from, boolean doubted) {
+    private static Optional<ByteString> parkOverdue(Transaction tx, ByteString from, boolean doubted) {
         PageRoom room = new PageRoom(LETTERS_AT_A_TIME);
-        return SpentBudgets.visitOverdue(tx, from, retryBudget.get(), order -> {
+        return SpentBudgets.visitOverdue(tx, from, order -> {
             if (doubted
                     || UndecidedOrders.find(tx, order.ref()) != null
                     || !order.state().isHeldBack()) {
@@ -512,9 +508,9 @@ public final class OrderRecovery implements RecoveryRules {
 
     @Override
     public boolean mayStayInDoubt(List<Verdict> calls, boolean lasting) {
-        // Each refund remembers one key, and a step may take over one more.
-        boolean hasStepsCall = lasting && calls.stream().anyMatch(Ledger::mayGoToItsStep);
-        return calls.size() - (hasStepsCall ? 1 : 0)
+        // Each refund remembers one key, and the steps may take over the others.
+        long ofSteps = lasting ? calls.stream().filter(Ledger::mayGoToItsStep).count() : 0;
+        return calls.size() - ofSteps
                 == calls.stream()
                         .filter(call -> call.getOperation().equals(Operation.REFUND.word()))
                         .flatMap(call -> RefundKeys.refundIn(call.getKey()).stream())

@@ -3,6 +3,7 @@ package larkspur.intake.recovery;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.events.Acceptance;
 import larkspur.events.CardKeys;
@@ -231,7 +232,7 @@ final class RecoveredOrder {
             order.applyUndated(new Fact.CaptureFailed());
             order.applyUndated(
                     new Fact.Dismissed(order.state().trouble.dismissed() ? List.of() : List.of(Step.PAYMENT)));
-        } else if (hasCaptureFailed() && ledger.openCall().isEmpty()) {
+        } else if (hasCaptureFailed() && ledger.openCalls().isEmpty()) {
             order.applyUndated(new Fact.CaptureFailed());
             DeadLetters.removeIf(order, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
             parkCapture(Reason.PROVIDER_REFUSED, Holds.LAPSED);
@@ -247,14 +248,15 @@ final class RecoveredOrder {
 
     private void awaitCapture() {
         // A dismissal of a capture that an earlier recovery has parked stands, and its note is asked for again.
-        if (!stored.wishes(Decision.DISMISSED) || ledger.openCall().isPresent()) {
+        if (!stored.wishes(Decision.DISMISSED) || !ledger.openCalls().isEmpty()) {
             dropLettersAndWish();
         }
         order.apply(new Fact.CaptureResumed());
         findHold(false);
         if (upgrade) {
             plans.onLatest(Effect.HOLD, Action.CAPTURE);
-        } else if (ledger.openCall().isEmpty()) {
+        } else if (ledger.openCalls().isEmpty()) {
+            reasonLeftStuck().ifPresent(reason -> DeadLetters.fileCaptureOfStuckOrder(order, reason, Restored.ERROR));
             parkCapture(Restored.reason(order.tx()), Restored.ERROR);
         } else {
             // A capture that may yet execute can be neither dismissed nor given another card.
@@ -262,6 +264,21 @@ final class RecoveredOrder {
         }
     }
 
+    /**
+     * A stuck order is confirmed if a lost replay could have done that without a call. Unless a call shows such a replay, its letter keeps
+     * its reason, and so stays out of the bulk replay.
+     */
+    private Optional<Reason> reasonLeftStuck() {
+        if (stored.status == Status.STUCK) {
+            return Optional.of(stored.reason).filter(_ -> !note.getWentOn() && !ledger.wasCaptureAsked());
+        }
+        return stored.trouble.letters().stream()
+                .filter(letter -> letter.getOfStuckOrder() && !ledger.wasCaptureAsked())
+                .map(Letter::getReason)
+                .findFirst();
+    }
+
+    /** A letter that payment has already stays. */
     private void parkCapture(Reason reason, String error) {
         DeadLetters.file(order, Step.PAYMENT, reason, error, false);
         plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
@@ -385,7 +402,7 @@ final class RecoveredOrder {
                 .findFirst()
                 .orElse(wasLeftStuck ? stored.reason : Restored.reason(order.tx()));
         boolean clean =
-                ledger.openCall().isEmpty() && ledger.live(Effect.of(due)).isEmpty();
+                ledger.openCalls().isEmpty() && ledger.live(Effect.of(due)).isEmpty();
         DeadLetters.file(order, due, reason, Restored.ERROR, true);
         order.change(state -> state.reason = reason);
         if (due == Step.PAYMENT && clean && ledger.holdsMade() > 0) {

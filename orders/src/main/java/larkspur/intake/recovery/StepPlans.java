@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.events.Effect;
 import larkspur.events.Operation;
 import larkspur.events.v1.RecoveryOutcome;
@@ -33,7 +34,7 @@ public final class StepPlans {
         put(
                 effect,
                 action,
-                ledger.live(effect)
+                mayStand(effect)
                         .or(() -> ledger.made(effect))
                         .map(Verdict::getKey)
                         .orElse(""));
@@ -50,7 +51,7 @@ public final class StepPlans {
 
     /** The step keeps its effect, if that stands, until an event has it undone. */
     public void keep(Effect effect) {
-        ledger.live(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
+        mayStand(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
     }
 
     /** An operator has settled these steps' undos by other means, so they are not sent again, and nothing waits for them. */
@@ -86,14 +87,23 @@ public final class StepPlans {
         for (Effect effect : Effect.values()) {
             outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
         }
-        ledger.openCall().ifPresent(open -> handOver(tx, open, outcome));
+        ledger.openCalls().forEach(open -> handOver(tx, open, outcome));
         return outcome;
     }
 
-    /** Throws, and so leaves the order undecided, unless the step is to make or park that very call, whatever has become of its key. */
+    /** Throws, and so leaves the order undecided, unless the step is to make, park or undo that very call, whatever has become of its key. */
     private static void handOver(Transaction tx, Verdict open, RecoveryOutcome.Builder outcome) {
         Optional<Effect> forward = Ledger.effectOf(open);
-        StepPlan.Builder plan = outcome.getPlansBuilder(List.of(Effect.values()).indexOf(forward.orElse(Effect.HOLD)));
+        Effect effect = forward.or(() -> Stream.of(Effect.values())
+                        .filter(each -> each.undo.word().equals(open.getOperation()))
+                        .findFirst())
+                .orElse(Effect.HOLD);
+        StepPlan.Builder plan = outcome.getPlansBuilder(List.of(Effect.values()).indexOf(effect));
+        if ((plan.getAction() == Action.KEEP || plan.getAction() == Action.UNDO)
+                && plan.getKey().equals(open.getKey())) {
+            // The undo of a key closes it.
+            return;
+        }
         boolean capture = open.getOperation().equals(Operation.CAPTURE.word());
         // A step of release 0.5.0 would park its call without the open key.
         boolean mayPark = Feature.RESTORED.isOnAt(tx.clusterVersion());
@@ -105,14 +115,19 @@ public final class StepPlans {
             case UNDO -> forward.isEmpty() && !capture;
             case FORGET, KEEP, UNRECOGNIZED -> false;
         };
-        if (!fits) {
+        if (!fits || !plan.getOpenKey().isEmpty()) {
             throw new IllegalStateException("a provider gives no outcome of the key " + open.getKey());
         }
         plan.setOpenKey(open.getKey());
     }
 
+    /** A call that has no outcome is undone like one that has made its effect. */
+    private Optional<Verdict> mayStand(Effect effect) {
+        return ledger.live(effect).or(() -> ledger.openCall(effect));
+    }
+
     private Optional<String> toUndo(Effect effect) {
-        return ledger.live(effect)
+        return mayStand(effect)
                 .map(Verdict::getKey)
                 .or(() -> assumed.contains(effect) ? Optional.of("") : Optional.empty())
                 .filter(_ -> !dismissed.contains(effect));

@@ -1,7 +1,6 @@
 package larkspur.intake.waits;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,13 +13,12 @@ import larkspur.intake.changes.Notes;
 import larkspur.intake.letters.DeadLetters;
 import larkspur.intake.orders.Attempts;
 import larkspur.intake.orders.Fact;
-import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Unanswered;
-import larkspur.intake.orders.Wish;
 import larkspur.intake.saga.OrderSaga;
 import larkspur.intake.v1.SpentBudget;
 import larkspur.intake.v1.Wait;
+import larkspur.intake.v1.WaitList;
 import larkspur.spi.Bytes;
 import larkspur.spi.Timer.Timeout;
 import larkspur.spi.Transaction;
@@ -32,10 +30,10 @@ import larkspur.spi.UnreadableException;
  *
  * <ul>
  *   <li>A provider has a note that says so. That note changes no outcome, so it needs only that provider's fence.
- *   <li>The order awaits the note of a timeout or a renewal. Every earlier copy of the shard has that moment in its timer.
+ *   <li>The time of the order's wait is up, or its renewal is due. Every earlier copy of the shard has that moment in its timer.
  * </ul>
  *
- * A pass or a cancellation that reaches no provider leaves no sign, so its order stays pending. See journal/stuck-in-a-wait.md.
+ * A pass or a cancellation that reaches no provider leaves no sign, so its order stays pending until then. See journal/stuck-in-a-wait.md.
  */
 public final class SpentBudgets {
     private static final String ERROR = "no provider has taken the note by which it leaves its wait";
@@ -50,7 +48,7 @@ public final class SpentBudgets {
         boolean noted = spent.getNotedMillis() != 0
                 && order.tx().elapsedMillis() - spent.getNotedMillis() >= Unanswered.LATE_MILLIS;
         boolean failing = spent.getFailed() || asked.stream().anyMatch(step -> Attempts.isDown(order.tx(), step));
-        if (failing && (noted || awaitsNoteOfTimer(order.state()))) {
+        if (failing && (noted || isPastItsTimer(order))) {
             Reason reason = order.state().reason;
             DeadLetters.file(order, Step.DONE, reason, ERROR, false);
             OrderSaga.advance(order, new Fact.Stuck(reason));
@@ -75,26 +73,27 @@ public final class SpentBudgets {
         }
     }
 
-    private static boolean awaitsNoteOfTimer(OrderState order) {
-        if (order.waits.getRenewalAwaitsNote()) {
-            return true;
-        }
-        Wish wish = order.trouble.wish();
-        if (wish != null) {
-            return wish.reason() == Reason.WAIT_TIMED_OUT;
-        }
-        return order.waits.getWaitsList().stream().filter(Wait::getAwaitsNote).allMatch(Timeouts::hasTimedOut);
+    /** A copy's timer lacks the waits whose passes were under way then, so one of those is not enough. */
+    private static boolean isPastItsTimer(StoredOrder order) {
+        WaitList list = order.state().waits;
+        long past = order.tx().elapsedMillis() - Unanswered.LATE_MILLIS;
+        List<Wait> open = list.getWaitsList().stream()
+                .filter(wait -> wait.getState() == Wait.State.OPEN)
+                .toList();
+        List<Wait> due =
+                open.stream().filter(wait -> wait.getDueMillis() <= past).toList();
+        return list.getRenewalAwaitsNote()
+                || due.stream().anyMatch(wait -> !wait.getAwaitsNote() || due.size() == open.size());
     }
 
     /**
-     * For a recovery: visits some of the orders whose timeout or renewal lies a whole budget back by the time of day, though the shard's own
-     * time has not got there. A lost history may have shown them stuck.
+     * For a recovery: visits some of the orders whose timeout or renewal has come by the time of day, though the shard's own time has not got
+     * there. A lost history may have shown them stuck, since nothing says how short its retry budget was.
      *
      * @param visitor returns whether it has room for another
      * @return where to go on
      */
-    public static Optional<ByteString> visitOverdue(
-            Transaction tx, ByteString from, Duration budget, Predicate<StoredOrder> visitor) {
+    public static Optional<ByteString> visitOverdue(Transaction tx, ByteString from, Predicate<StoredOrder> visitor) {
         List<Timeout<?>> rows = new ArrayList<>();
         Timeouts.TIMER.scan(tx, from, row -> rows.add(row) && rows.size() < ROWS_AT_A_TIME);
         for (Timeout<?> row : rows) {
@@ -107,7 +106,7 @@ public final class SpentBudgets {
                 // The shard's time only falls behind, so this row and all later ones are due no sooner than this.
                 long dueAt =
                         row.dueMillis() + open.get().getUntil() - open.get().getDueMillis();
-                if (tx.wallMillis() - dueAt < budget.toMillis()) {
+                if (tx.wallMillis() < dueAt) {
                     return Optional.empty();
                 }
                 if (!visitor.test(order.get())) {

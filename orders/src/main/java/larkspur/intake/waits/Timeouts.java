@@ -181,10 +181,6 @@ public final class Timeouts {
         list.setRenewalDueMillis(renewal).setTimerMillis(next).setEarlyTimerMillis(early);
     }
 
-    static boolean hasTimedOut(Wait wait) {
-        return wait.getEnd().getBy().equals(BY_TIMEOUT.getBy());
-    }
-
     private static boolean isRunning(Wait wait) {
         return wait.getState() == Wait.State.OPEN && !wait.getAwaitsNote();
     }

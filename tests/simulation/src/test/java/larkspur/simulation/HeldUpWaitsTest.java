@@ -198,7 +198,6 @@ class HeldUpWaitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A recovery goes by the present budget", withExceptions = KnownFailure.class)
     void itAlsoStaysStuckIfTheBudgetIsRaisedBeforeTheRestore() throws IOException {
         Shop shop = new Shop(new World(1, PLAN, Plant.NONE));
         shop.awaitNodes();
@@ -216,8 +215,120 @@ class HeldUpWaitsTest {
 
         shop.restore(shop.world.backups.fromStore(beforeTheOutage));
 
-        String status = shop.read(order).getStatus();
-        KnownFailure.of(() -> assertThat(status).isEqualTo("stuck"));
+        assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderWhosePassOrCancellationReachesNoProviderIsStuckOnceItsWaitIsUp(boolean cancels) {
+        run(shop -> {
+            SeenOrder order = place(shop, "stock", Duration.ofSeconds(60), "pass");
+            Backups.Copy copy = shop.world.backups.take();
+            shop.awaitNodes();
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            Exchange answer = cancels ? shop.intervene("cancel", order) : shop.askOnce(Clients.passing(order, "gate"));
+            assertThat(answer.getHttpStatus()).isEqualTo(503);
+            shop.idle(70);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.intervene("cancel", order);
+        });
+    }
+
+    /** The copy has only the later wait in its timer, since the other one's pass was under way. */
+    @Test
+    void anOrderWithTwoSuchPassesIsNotStuckWhileOneOfItsWaitsHasTimeLeft() {
+        run(shop -> {
+            Exchange.Builder placing = WaitsTest.waiting(shop, "customer-1", "stock", LONG, "cancel");
+            Contents.Builder contents = placing.getPlaceBuilder().getContentsBuilder();
+            contents.addWaits(contents.getWaits(0).toBuilder().setName("short").setTimeoutMillis(30_000));
+            SeenOrder order = shop.ask(placing).getOrders(0);
+            shop.idle(1);
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.askOnce(Clients.passing(order, "short"));
+            shop.askOnce(Clients.passing(order, "gate"));
+            shop.idle(60);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("pending");
+            shop.heal();
+            shop.idle(70);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing tells the recovery of the pass", withExceptions = KnownFailure.class)
+    void theAttemptsOfAPassThatARestoreHasLostDoNotFall() {
+        Shop shop = new Shop(new World(1, PLAN, Plant.NONE));
+        shop.awaitNodes();
+        SeenOrder order = place(shop, "stock", LONG, "cancel");
+        Backups.Copy copy = shop.world.backups.take();
+        shop.takeDown(PAYMENT, WAREHOUSE);
+        shop.askOnce(Clients.passing(order, "gate"));
+        shop.idle(BUDGET_SECONDS);
+        int before = shop.read(order).getAttempt();
+
+        shop.restore(copy);
+
+        int after = shop.read(order).getAttempt();
+        KnownFailure.of(() -> assertThat(after == 0 || after >= before).isTrue());
+    }
+
+    /** A lost replay may have confirmed it without a call, so recovery must. The bulk replay follows each restore. */
+    @ParameterizedTest
+    @CsvSource({"replay, charged", "dismiss, failed"})
+    void anOrderThatWasLeftStuckBeforeItsConfirmationIsNotChargedByTheReplayAfterARestore(String verb, String charge) {
+        run(shop -> {
+            SeenOrder order = place(shop, "confirm", Duration.ofSeconds(3), "pass");
+            shop.takeDown(PAYMENT, WAREHOUSE);
+            shop.idle(3 * BUDGET_SECONDS);
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, WaitsTest::state)
+                    .containsExactly("stuck", "passed");
+
+            Backups.Copy stuck = shop.world.backups.take();
+            shop.restore(stuck);
+            shop.idle(10);
+            assertThat(shop.executed()).doesNotContain("capture");
+            // The second recovery's fence makes the third doubt every order.
+            Backups.Copy confirmed = shop.world.backups.take();
+            shop.restore(stuck);
+            shop.restore(confirmed);
+            shop.idle(10);
+
+            assertThat(shop.executed()).doesNotContain("capture");
+            assertThat(shop.get(Operators.DEAD_LETTERS).findValuesAsString("reason"))
+                    .containsExactly("payment_unavailable");
+            assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(202);
+            shop.awaitRest();
+            assertThat(shop.read(order).getCharge()).isEqualTo(charge);
+        });
+    }
+
+    @Test
+    void noReplayTakesAStuckOrderThroughAWaitThatNobodyHasPassed() {
+        run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':66}");
+            SeenOrder order = place(shop, "confirm", LONG, "cancel");
+            shop.takeDown(PAYMENT);
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0}");
+            shop.idle(64 + BUDGET_SECONDS + 5);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+
+            shop.restore(shop.world.backups.take());
+            shop.post("/v1/replays", "{}");
+            shop.idle(70);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, WaitsTest::state, SeenOrder::getCharge)
+                    .containsExactly("replaying", "open", "uncharged");
+            shop.intervene("cancel", order);
+        });
     }
 
     @Test

@@ -460,10 +460,17 @@ class RestoreTest {
         }
     }
 
-    /** An order whose replay only looked up a call in doubt is still stuck, and one replay must finish it. */
+    /**
+     * An order whose replay only looked up a call in doubt is still stuck, and one replay must finish it. If that call was its booking, it is
+     * confirmed, but the bulk replay leaves it out all the same.
+     */
     private static void finish(Shop shop, SeenOrder order) {
         shop.idle(PARKING_SECONDS);
-        if (shop.read(order).getStatus().equals("stuck")) {
+        SeenOrder seen = shop.read(order);
+        boolean wasStuckAtShipping =
+                order.getStatus().equals("stuck") && order.getStep().equals("shipping");
+        if (seen.getStatus().equals("stuck")
+                || (wasStuckAtShipping && seen.getReason().equals("restored"))) {
             assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
             shop.idle(PARKING_SECONDS);
         }

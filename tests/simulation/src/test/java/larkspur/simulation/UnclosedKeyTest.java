@@ -34,7 +34,9 @@ class UnclosedKeyTest {
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return (request, timeout, callback) -> {
                 String body = new String(request.body(), UTF_8);
-                if (!decided && body.contains("\"close\":") && !body.matches(".*-(reserve-|void-cancelled).*")) {
+                if (!decided
+                        && body.contains("\"close\":")
+                        && !body.matches(".*-(reserve-|(void|unbook)-cancelled).*")) {
                     loop.execute(() -> callback.accept(new HttpResponse(status, Headers.NONE, new byte[0])));
                 } else {
                     client.send(request, timeout, callback);
@@ -44,8 +46,33 @@ class UnclosedKeyTest {
     }
 
     private static void leaveUnanswered(Shop shop, String operation) {
+        failWithoutOutcome(shop, Provider.PAYMENT, operation, false);
+    }
+
+    private static void failWithoutOutcome(Shop shop, Provider provider, String operation, boolean executed) {
         shop.world.providers.put(
-                Provider.PAYMENT, "faults", "[{'fault':'saved_error','effect':false,'operation':'" + operation + "'}]");
+                provider,
+                "faults",
+                "[{'fault':'saved_error','effect':%s,'operation':'%s'}]".formatted(executed, operation));
+    }
+
+    private static Plant hidingVerdictsOf(String operation, Undecided adapter) {
+        return hidingVerdictsOf(operation, 1, adapter);
+    }
+
+    /** Look-ups list this try as unanswered even if it has executed, until the adapter has decided. */
+    private static Plant hidingVerdictsOf(String operation, int attempt, Undecided adapter) {
+        return new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                HttpClient unsure = RecoveryBugs.changingAnswers(
+                        adapter.providerClient(client, loop),
+                        ",?\\{[^{}]*\"key\":\"([^\"]*-" + operation + "-try" + attempt
+                                + ")\"[^{}]*}],\"unanswered\":\\[]",
+                        "],\"unanswered\":[{\"key\":\"$1\",\"operation\":\"" + operation + "\"}]");
+                return (request, timeout, then) -> (adapter.decided ? client : unsure).send(request, timeout, then);
+            }
+        };
     }
 
     @ParameterizedTest
@@ -164,22 +191,8 @@ class UnclosedKeyTest {
     })
     void aForwardCallThatRecoveryLeftOpenTakesEffectOnce(Provider provider, String operation, boolean executed) {
         Undecided adapter = new Undecided(409);
-        Plant hiding = new Plant() {
-            @Override
-            public HttpClient providerClient(HttpClient client, Loop loop) {
-                HttpClient undecided = adapter.providerClient(client, loop);
-                HttpClient unsure = RecoveryBugs.changingAnswers(
-                        undecided,
-                        ",?\\{[^{}]*\"key\":\"([^\"]*-" + operation + "-try1)\"[^{}]*}],\"unanswered\":\\[]",
-                        "],\"unanswered\":[{\"key\":\"$1\",\"operation\":\"" + operation + "\"}]");
-                return (request, timeout, then) -> (adapter.decided ? client : unsure).send(request, timeout, then);
-            }
-        };
-        Shop.run(PLAN, hiding, shop -> {
-            shop.world.providers.put(
-                    provider,
-                    "faults",
-                    "[{'fault':'saved_error','effect':%s,'operation':'%s'}]".formatted(executed, operation));
+        Shop.run(PLAN, hidingVerdictsOf(operation, adapter), shop -> {
+            failWithoutOutcome(shop, provider, operation, executed);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
             shop.restore(shop.world.backups.take());
@@ -194,27 +207,98 @@ class UnclosedKeyTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Whether a lost order is confirmed depends on its booking",
-            withExceptions = KnownFailure.class)
-    void aLostOrderIsShownThoughItsBookingHasNoOutcome() {
+    @ParameterizedTest
+    @CsvSource({
+        "PAYMENT, authorize, false",
+        "PAYMENT, authorize, true",
+        "WAREHOUSE, book, false",
+        "WAREHOUSE, book, true"
+    })
+    void aLostOrderIsShownThoughItsCallHasNoOutcome(Provider provider, String operation, boolean executed) {
         Undecided adapter = new Undecided(409);
-        int status = Shop.outcome(PLAN, adapter, shop -> {
+        Shop.run(PLAN, hidingVerdictsOf(operation, adapter), shop -> {
             Backups.Copy empty = shop.world.backups.take();
-            shop.world.providers.put(
-                    Provider.WAREHOUSE, "faults", "[{'fault':'saved_error','effect':false,'operation':'book'}]");
+            failWithoutOutcome(shop, provider, operation, executed);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
             shop.restore(empty);
             shop.idle(10);
-            int seen = shop.readOnce(order).getHttpStatus();
-            adapter.decided = true;
-            shop.idle(70);
-            return seen;
-        });
 
-        KnownFailure.of(() -> assertThat(status).isEqualTo(200));
+            requireThatItIsCancelledAndUndone(shop, order, adapter);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PAYMENT, authorize, false",
+        "PAYMENT, authorize, true",
+        "WAREHOUSE, book, false",
+        "WAREHOUSE, book, true"
+    })
+    void soIsACancelledOne(Provider provider, String operation, boolean executed) {
+        Undecided adapter = new Undecided(409);
+        Shop.run(PLAN, hidingVerdictsOf(operation, adapter), shop -> {
+            failWithoutOutcome(shop, provider, operation, executed);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.restore(shop.world.backups.take());
+            shop.idle(10);
+
+            requireThatItIsCancelledAndUndone(shop, order, adapter);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAYMENT, authorize, void", "WAREHOUSE, book, unbook"})
+    void soIsOneWhoseUndoHasNoOutcomeEither(Provider provider, String operation, String undo) {
+        Undecided adapter = new Undecided(409);
+        Shop.run(PLAN, hidingVerdictsOf(operation, adapter), shop -> {
+            failWithoutOutcome(shop, provider, operation, true);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(420);
+            failWithoutOutcome(shop, provider, undo, false);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(5);
+            shop.restore(shop.world.backups.take());
+            shop.idle(10);
+
+            requireThatItIsCancelledAndUndone(shop, order, adapter);
+        });
+    }
+
+    /** The closing audit finds whatever has not been undone. */
+    private static void requireThatItIsCancelledAndUndone(Shop shop, SeenOrder order, Undecided adapter) {
+        assertThat(shop.readOnce(order).getOrdersList())
+                .map(SeenOrder::getStatus)
+                .containsExactly("cancelled");
+        adapter.decided = true;
+        shop.idle(70);
+        assertThat(shop.read(order).getHold()).isEqualTo("none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderIsShownThoughItsRenewalHasNoOutcomeAndIsThenChargedOnce(boolean executed) {
+        Undecided adapter = new Undecided(409);
+        Shop.run(PLAN, hidingVerdictsOf("authorize", 2, adapter), shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':66}");
+            SeenOrder order = WaitsTest.place(shop, "shipping", Duration.ofDays(30), "cancel");
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':0}");
+            failWithoutOutcome(shop, Provider.PAYMENT, "authorize", executed);
+            shop.idle(65);
+            shop.world.recoveries.leaveParked();
+            shop.restore(shop.world.backups.take());
+            shop.idle(10);
+
+            assertThat(shop.readOnce(order).getOrdersList())
+                    .map(seen -> seen.getStatus() + " " + seen.getHold())
+                    .containsExactly("stuck unknown");
+            adapter.decided = true;
+            WaitsTest.pass(shop, order);
+            CheckoutTest.requireThatAReplayPays(shop, order);
+            assertThat(shop.executed()).containsOnlyOnce("capture");
+        });
     }
 
     @Test
