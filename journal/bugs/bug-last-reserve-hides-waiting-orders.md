@@ -25,6 +25,9 @@ We had taken that for a rare case. But a stall also stops the steps, so within t
 An order whose hold had expired still got 503 in a stall (B84), since the end of a hold belongs to one order. From cluster version 7 the read writes one mark for the shard instead: every hold that expires by this time has ended. An order derives its hold and its version from that mark.
 `withNoRoomAtAllAnOrderIsReadThoughItsHoldHasExpired` was expected to fail, and passes. It costs an order with a hold one look at a cell that is in memory, at each change.
 
-## Still open
+## A leader that has not heard the time
 
-A read that must say whether its node has heard a provider's time still gets 503 in a stall.
+Such a leader can't tell whether a hold has expired, so a read writes that the hold is `unknown`, and a later one writes that it is `held` again. Both got 503 in a stall. The second write now waits for room, since `unknown` is always true. The first becomes a second mark for the shard, from cluster version 7.
+The mark for expired holds could not be used: a capture that finds no hold is paid for unasked if its hold had expired, and these have not.
+
+It costs those holds their `held`. They read `unknown` until they are captured, voided or renewed, since taking the mark back would lower versions. `withNoRoomAtAllAnOrderWithAHoldIsReadWhetherOrNotItsLeaderHasHeardTheTime` failed before. It was not shown on real processes.

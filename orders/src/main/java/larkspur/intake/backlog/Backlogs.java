@@ -248,6 +248,7 @@ public final class Backlogs {
                 .setLastStamp(whole.getLastStamp())
                 .setRetryBudgetMillis(whole.getRetryBudgetMillis())
                 .setHoldsLapsedThrough(whole.getHoldsLapsedThrough())
+                .setHoldsUntimedThrough(whole.getHoldsUntimedThrough())
                 .setAccepted(report(tx).getSettled() / 2);
         List<Long> pendingStamps = new ArrayList<>();
         childs.forEach((order, tally) -> {

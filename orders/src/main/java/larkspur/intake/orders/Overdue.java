@@ -40,12 +40,17 @@ public final class Overdue {
         Transaction tx = order.tx();
         boolean heard = order.hasHeardTime();
         boolean untimed = !heard && state.hasHoldThatMayLapse() && state.holdExpiresAt != 0;
-        if (untimed != state.holdUntimed) {
-            order.change(next -> next.holdUntimed = untimed);
+        boolean marks = tx.isStalled() && Feature.LAPSED_HOLDS.isOnAt(tx.clusterVersion());
+        if (untimed != state.holdUntimed && !LapsedHolds.isUntimed(tx, state)) {
+            if (untimed && marks) {
+                LapsedHolds.markUntimedThrough(tx, state.holdExpiresAt);
+            } else if (untimed || !tx.isStalled()) {
+                order.change(next -> next.holdUntimed = untimed);
+            }
         }
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
-            if (tx.isStalled() && Feature.LAPSED_HOLDS.isOnAt(tx.clusterVersion())) {
+            if (marks) {
                 LapsedHolds.markThrough(tx, state.holdExpiresAt);
             } else {
                 order.apply(new Fact.HoldFound(Hold.UNKNOWN, state.holdExpiresAt));
