@@ -273,7 +273,12 @@ class RecoveryTest {
 
     @Test
     void anOrderThatWasStuckOnTheUnreadNewsOfItsBookingIsConfirmedAgain() {
-        run(shop -> assertConfirmedAgain(shop, ForgottenEndingTest.stuckOnUnreadBooking(shop)));
+        run(shop -> {
+            SeenOrder order = ForgottenEndingTest.stuckOnUnreadBooking(shop);
+            assertConfirmedAgain(shop, order);
+            // It was stuck in the copy, so the bulk replay leaves it out.
+            CheckoutTest.requireThatAReplayPays(shop, order);
+        });
     }
 
     @Test
