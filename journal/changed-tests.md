@@ -1206,6 +1206,7 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 | The same: the raise, and the counts after the restore | The right answer at the first try | The same answer within five minutes |
 | The same: the adapters' roll | It ran only from cluster version 5, and the last release has 6 | It is gone |
 | `DemoIT` | An end within 5 minutes, with the optimizing compiler in `chaos` | An end within 20 minutes, with the same compiler as in every other process test. The commands' own limits are unchanged |
+| `demo` and `chaos`: [the record of faults](bugs/demo-fails-on-a-busy-machine.md) | That no order read `delayed` before the first fault, and that a reason showed within 3 s while no node was at fault | The same, if the load kept its own schedule, and except in the cold start. Otherwise `verify` judges as after any `load`. **On a busy machine that is weaker,** and the limit is 13 s |
 | `Run.PATIENCE` | 5 minutes for any wait | 10 minutes |
 | `FeedIT`: the kills | That the load had nine tenths of its orders accepted, and still ran when the broker died | The same counts of orders and events. Once the load has ended, the test places the missing orders itself |
 | `BackupIT`: the settings | That a stop right after a recovery finished the new base in seconds | The same stop, after the base is there |

@@ -9,6 +9,7 @@
 | The upgrades had accepted 97.2% and 94.4% of their first 12,000 orders, and the test demanded 99% | The rest were left undecided by overloaded nodes, which is allowed without spare CPU | While each node is away, the test waits until every shard has accepted a new order. No order may be refused or get an error |
 | `down` failed with "The backup may lack the latest orders" | A node has 7 s to stop. The hand-over and the last flush took longer, though the sale had ended minutes before | The test first waits until the backup has everything, and lets the restore judge |
 | `chaos` waited three minutes in vain in its first fault | The test replaced `LARKSPUR_JAVA_OPTS`, so it alone ran the optimizing compiler in all of its JVMs | It adds to that variable. The same core then passed all four faults in 377 s, so the test also waits longer |
+| `demo` and `chaos` ended with P10 broken | [They took a starved machine for a healthy one](demo-fails-on-a-busy-machine.md) | See there |
 
 No run hung after the disk was rolled back.
 

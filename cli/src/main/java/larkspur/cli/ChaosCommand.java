@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import larkspur.load.history.FaultLog;
 import larkspur.load.history.History;
 import larkspur.node.ClusterSettings;
 import org.jspecify.annotations.Nullable;
@@ -155,10 +154,10 @@ final class ChaosCommand implements Callable<Integer> {
                 cables.connect(node, plan.peerPort(node));
             }
             cluster.up(out);
-            var faultLog = new FaultLog();
+            var faultLog = StagedSale.beginFaultLog();
             var fleet = new Fleet(cluster, faultLog);
             List<Instant> times = play(schedule, new FaultInjector(cluster, fleet, cables, faultLog), dir, out);
-            faultLog.save(dir.resolve("histories"));
+            StagedSale.saveFaultLog(faultLog, dir.resolve("histories"), out);
             reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), fleet, out);
 
             out.println();
@@ -191,10 +190,7 @@ final class ChaosCommand implements Callable<Integer> {
                 .start();
         Fleet fleet = injector.fleet();
         Api api = injector.cluster().api();
-        fleet.await(
-                "the first order",
-                () -> !load.isAlive()
-                        || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
+        fleet.await("the first order", () -> !load.isAlive() || StagedSale.hasBegun(api.get("/v1/cluster")));
         out.printf("Offering %,d orders a second of `%s`.%n%n", rate, workload);
         injector.awaitRest();
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));

@@ -64,7 +64,7 @@ final class DemoCommand implements Callable<Integer> {
         out.printf(
                 "A flash sale: %d orders a second for %d s, with declines, double clicks and sell-outs.%n%n",
                 ORDERS_A_SECOND, SALE_ENDS);
-        var faultLog = new FaultLog();
+        var faultLog = StagedSale.beginFaultLog();
         Path loadLog = dir.resolve("load.log");
         Process load = Launcher.larkspur(
                         "load", "--dir=" + dir, "--rate=" + ORDERS_A_SECOND, "--duration=" + SALE_ENDS + "s")
@@ -82,7 +82,7 @@ final class DemoCommand implements Callable<Integer> {
             out.printf("%nThis machine kept up with only %,d of the %,d orders offered.%n", accepted, offered);
         }
         awaitReturn(cluster);
-        faultLog.save(dir.resolve("histories"));
+        StagedSale.saveFaultLog(faultLog, dir.resolve("histories"), out);
 
         out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
         Process verify = Launcher.larkspur("verify", "--dir=" + dir)
@@ -104,7 +104,7 @@ final class DemoCommand implements Callable<Integer> {
         Api api = cluster.api();
         Member victim = cluster.nodes().getLast();
         var firstOrder = new Deadline(PATIENCE);
-        while (load.isAlive() && api.get("/v1/cluster").at("/backlog/accepted").asLong() == 0) {
+        while (load.isAlive() && !StagedSale.hasBegun(api.get("/v1/cluster"))) {
             if (!firstOrder.pause()) {
                 throw new Failure("no order was accepted within " + PATIENCE.toSeconds() + " s");
             }
@@ -124,6 +124,7 @@ final class DemoCommand implements Callable<Integer> {
             while (played < second) {
                 played++;
                 if (played == PAYMENT_FAILS) {
+                    log.endAll();
                     log.begin(Victim.PROVIDERS, "the payment provider refuses every call");
                     Api.put(paymentFaults, "[{\"fault\": \"refuse\"}]");
                     out.println(

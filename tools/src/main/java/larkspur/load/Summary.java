@@ -36,7 +36,7 @@ public record Summary(
         Setup run) {
 
     /** Half of the tightest limit that a sale is judged by. */
-    private static final double TELLING_LAG_MILLIS = 25;
+    public static final double TELLING_LAG_MILLIS = 25;
 
     /** One kind of latency in full. */
     public record Latency(
