@@ -8,7 +8,10 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,12 +34,23 @@ import larkspur.spi.Position;
  * timeline, and the digest in place of the random bits. See journal/settings-through-a-restore.md.
  *
  * @param regions of both providers
+ * @param unmarked the settings that wait for each region's next retry
  */
-record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory directory, List<Witness> regions) {
+record SettingMarks(
+        Loop loop,
+        Lineage lineage,
+        LiveSettings live,
+        Directory directory,
+        List<Witness> regions,
+        Map<Witness, Set<ClusterOption>> unmarked) {
     /** For each request. A change waits for two in turn. */
     static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration RETRY = Duration.ofSeconds(5);
+
+    SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory directory, List<Witness> regions) {
+        this(loop, lineage, live, directory, regions, new HashMap<>());
+    }
 
     /** A restored cluster has a new id, so its settings keep the name under which the marks were left. */
     static String lineageOf(ClusterMap map, Lineage own) {
@@ -78,10 +92,20 @@ record SettingMarks(Loop loop, Lineage lineage, LiveSettings live, Directory dir
     private void keepMarking(Witness region, List<ClusterOption> options, Consumer<Boolean> afterFirstTry) {
         markOnce(region, options, marked -> {
             if (!marked) {
-                loop.schedule(RETRY, () -> keepMarking(region, options, _ -> {}));
+                unmarked.computeIfAbsent(region, this::scheduleRetry).addAll(options);
             }
             afterFirstTry.accept(marked);
         });
+    }
+
+    /** Returns the settings of that retry, to which later changes add theirs. */
+    private Set<ClusterOption> scheduleRetry(Witness region) {
+        Set<ClusterOption> options = EnumSet.noneOf(ClusterOption.class);
+        loop.schedule(RETRY, () -> {
+            unmarked.remove(region);
+            keepMarking(region, List.copyOf(options), _ -> {});
+        });
+        return options;
     }
 
     /** The values are read after the marks that they replace, so a later change's mark is never replaced by an earlier value. */

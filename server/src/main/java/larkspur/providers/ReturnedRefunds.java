@@ -4,6 +4,7 @@ import static larkspur.providers.AnswerReader.required;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import larkspur.spi.RecoveryRules.Reversal;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +45,11 @@ public final class ReturnedRefunds {
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final Duration PATIENCE = PERIOD.plus(AFTER_A_FAILURE);
 
-    /** After this many rounds the list is read from its start again, since a shard or the adapter may have been restored. */
-    private static final int ROUNDS_PER_CURSOR = 60;
+    /** After this many rounds the list is reviewed from its start, since a recovery may have gone on without it. */
+    private static final int ROUNDS_BETWEEN_REVIEWS = 60;
+
+    /** A review goes on in the next round once it has told so many, so a round's work does not grow with the list. */
+    private static final int REVIEWED_IN_A_ROUND = 100;
 
     /** Takes the news to the order's shard. */
     public interface Shards {
@@ -62,7 +67,10 @@ public final class ReturnedRefunds {
     private final Set<ReturnedRefund> untold = new LinkedHashSet<>();
 
     private String cursor = "";
-    private int rounds;
+    private String lastPageCursor = "";
+    private Reversals lastPage = Reversals.NONE;
+    private @Nullable String reviewCursor;
+    private int roundsSinceReview;
 
     /** @param onDuty whether this is the node that reads the lists now */
     public ReturnedRefunds(Loop loop, PeriodicJobs jobs, HttpClient region, BooleanSupplier onDuty, Shards shards) {
@@ -75,8 +83,9 @@ public final class ReturnedRefunds {
 
     public void awaitRound() {
         job.succeeded();
-        if (++rounds % ROUNDS_PER_CURSOR == 0) {
-            cursor = "";
+        if (reviewCursor == null && ++roundsSinceReview == ROUNDS_BETWEEN_REVIEWS) {
+            roundsSinceReview = 0;
+            reviewCursor = "";
         }
         beginRoundIn(PERIOD);
     }
@@ -84,16 +93,16 @@ public final class ReturnedRefunds {
     private void beginRoundIn(Duration pause) {
         loop.schedule(pause, () -> {
             if (onDuty.getAsBoolean()) {
-                tell(List.copyOf(untold).iterator());
+                tell(List.copyOf(untold).iterator(), this::checkCursor);
             } else {
                 awaitRound();
             }
         });
     }
 
-    private void tell(Iterator<ReturnedRefund> rest) {
+    private void tell(Iterator<ReturnedRefund> rest, Runnable then) {
         if (!rest.hasNext()) {
-            readPage();
+            then.run();
             return;
         }
         ReturnedRefund news = rest.next();
@@ -105,7 +114,7 @@ public final class ReturnedRefunds {
             } else {
                 untold.add(news);
             }
-            loop.schedule(Duration.ZERO, () -> tell(rest));
+            loop.schedule(Duration.ZERO, () -> tell(rest, then));
         });
     }
 
@@ -115,23 +124,64 @@ public final class ReturnedRefunds {
                 : reply.getRefund().getStatus() == Refund.Status.FAILED;
     }
 
-    private void readPage() {
-        String target = PATH + "?cursor=" + HttpWitness.encode(cursor);
-        region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
-            ReversalsAnswer answer =
-                    result instanceof HttpResponse response ? pageOf(response) : new Failed(PATH + " was not answered");
-            if (answer instanceof Failed(String error)) {
-                LOG.warn("Refunds that have come back may still read as refunded: {}", error);
-                job.failed(error);
-                beginRoundIn(AFTER_A_FAILURE);
-                return;
+    /** An adapter that was restored may give new refunds places before the cursor. Its last page then reads otherwise than it did. */
+    private void checkCursor() {
+        if (lastPage.reversals().isEmpty()) {
+            readNews();
+            return;
+        }
+        read(lastPageCursor, page -> {
+            if (!page.equals(lastPage)) {
+                boolean hasOnlyGrown = Collections.indexOfSubList(page.reversals(), lastPage.reversals()) == 0;
+                cursor = hasOnlyGrown ? lastPageCursor : "";
+                lastPage = Reversals.NONE;
             }
-            Reversals page = (Reversals) answer;
-            if (page.reversals().isEmpty() || page.cursor().equals(cursor)) {
-                awaitRound();
+            readNews();
+        });
+    }
+
+    private void readNews() {
+        read(cursor, page -> {
+            if (isTheEnd(page, cursor)) {
+                review(0);
             } else {
+                lastPage = page;
+                lastPageCursor = cursor;
                 cursor = page.cursor();
-                tell(page.reversals().stream().map(ReturnedRefunds::newsOf).iterator());
+                tell(newsIn(page), this::readNews);
+            }
+        });
+    }
+
+    private void review(int told) {
+        String from = reviewCursor;
+        if (from == null || told >= REVIEWED_IN_A_ROUND) {
+            awaitRound();
+            return;
+        }
+        read(from, page -> {
+            reviewCursor = isTheEnd(page, from) ? null : page.cursor();
+            tell(newsIn(page), () -> review(told + page.reversals().size()));
+        });
+    }
+
+    private static boolean isTheEnd(Reversals page, String from) {
+        return page.reversals().isEmpty() || page.cursor().equals(from);
+    }
+
+    /** A failure ends the round. */
+    private void read(String from, Consumer<Reversals> then) {
+        String target = PATH + "?cursor=" + HttpWitness.encode(from);
+        region.send(HttpRequest.get(target, HttpWitness.UNCACHED), TIMEOUT, result -> {
+            switch (result instanceof HttpResponse response
+                    ? pageOf(response)
+                    : new Failed(PATH + " was not answered")) {
+                case Reversals page -> then.accept(page);
+                case Failed(String error) -> {
+                    LOG.warn("Refunds that have come back may still read as refunded: {}", error);
+                    job.failed(error);
+                    beginRoundIn(AFTER_A_FAILURE);
+                }
             }
         });
     }
@@ -162,6 +212,10 @@ public final class ReturnedRefunds {
                 required(texts.get("order"), "order"),
                 required(texts.get("customer"), "customer"),
                 required(texts.get("refund"), "refund"));
+    }
+
+    private static Iterator<ReturnedRefund> newsIn(Reversals page) {
+        return page.reversals().stream().map(ReturnedRefunds::newsOf).iterator();
     }
 
     private static ReturnedRefund newsOf(Reversal refund) {

@@ -14,13 +14,11 @@ import larkspur.api.SettingsAccess;
 import larkspur.api.Topology;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
-import larkspur.testkit.KnownFailure;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: a store or an adapter gives no usable answer, and the nodes wait for ever, ask ever more often, or take it for an answer. */
+/** A store or an adapter gives no usable answer. The nodes must not wait for ever, ask ever more often, or take it for an answer. */
 class UnansweredRequestsTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
@@ -45,7 +43,6 @@ class UnansweredRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each change begins a chain of retries of its own", withExceptions = KnownFailure.class)
     void requestsToAnAdapterThatIsDownDoNotGrowWithTheChangesOfASetting() {
         AtomicInteger requests = new AtomicInteger();
         Plant counting = new Plant() {
@@ -74,7 +71,7 @@ class UnansweredRequestsTest {
         });
 
         assertThat(inAMinute.getFirst()).isPositive();
-        KnownFailure.of(() -> assertThat(inAMinute.getLast()).isLessThan(2 * inAMinute.getFirst()));
+        assertThat(inAMinute.getLast()).isLessThan(2 * inAMinute.getFirst());
     }
 
     @Test
