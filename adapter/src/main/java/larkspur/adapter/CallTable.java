@@ -149,6 +149,17 @@ record CallTable(Database database) {
                 .isEmpty();
     }
 
+    Optional<String> firstMemo(String order, String text) {
+        return database
+                .query(
+                        "SELECT memo FROM calls WHERE order_id = ? AND strpos(key, ?) > 0 AND memo IS NOT NULL ORDER BY id LIMIT 1",
+                        row -> row.getString(1),
+                        order,
+                        text)
+                .stream()
+                .findFirst();
+    }
+
     /**
      * The answer to a look-up. A key that changes gets a higher version, so it may come on two pages, and is never skipped.
      *

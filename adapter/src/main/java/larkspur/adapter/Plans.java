@@ -35,6 +35,11 @@ public record Plans(Database database) {
         ReturnedRefunds.add(tx, order, null, ReturnedRefunds.LOST);
     }
 
+    /** Whether a refund of the order is known to have come back, or to be lost. */
+    public boolean hasListedRefund(String order) {
+        return ReturnedRefunds.names(database, order);
+    }
+
     /** The order's calls that have a verdict or are in doubt. */
     public List<Attempt> attemptsOf(String order) {
         return new KeyTable(database).attemptsOf(order);
@@ -48,6 +53,11 @@ public record Plans(Database database) {
     /** Whether the key of any of the order's calls contains this text. */
     public boolean hasKeyWith(String order, String text) {
         return new CallTable(database).hasKeyWith(order, text);
+    }
+
+    /** Among the order's calls whose keys contain this text. */
+    public Optional<String> firstMemo(String order, String text) {
+        return new CallTable(database).firstMemo(order, text);
     }
 
     /** Stores an undo of this decided call, whose effect the provider shows to have ended. The last guard then no longer counts it. */

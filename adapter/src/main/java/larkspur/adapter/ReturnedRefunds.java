@@ -54,6 +54,11 @@ final class ReturnedRefunds {
                 MOST_PAGE_ROWS);
     }
 
+    static boolean names(Database database, String order) {
+        return !database.query("SELECT FROM returned_refunds WHERE order_id = ? LIMIT 1", _ -> true, order)
+                .isEmpty();
+    }
+
     private void add(String order, @Nullable String customer, String refund) {
         database.transact(tx -> {
             add(tx, order, customer, refund);

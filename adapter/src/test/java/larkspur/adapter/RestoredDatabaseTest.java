@@ -344,6 +344,42 @@ class RestoredDatabaseTest extends StripeFixture {
         assertThat(lookUp()).isEqualTo(calls);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostRefundComesBackWithItsNotesMemoUnlessThatWasEdited(boolean edited) {
+        String digest = "a".repeat(32);
+        String memo = "m".repeat(4096);
+        authorize();
+        capture();
+        dump();
+        adapter.post("void", "note-ref" + digest + "-300", "'of':'none','reason':'refund','memo':'" + memo + "'");
+        refund("paid", "ref_" + digest, 300);
+        if (edited) {
+            stripe.account.editRefunds(refund -> refund.withObject("metadata").remove("larkspur_memo_3"));
+        }
+        restore();
+
+        JsonNode calls = lookUp();
+        assertThat(calls.findValuesAsString("memo")).isEqualTo(edited ? List.of() : List.of(memo));
+        assertThat(calls.findValuesAsString("result")).endsWith(edited ? "captured" : "nothing", "refunded");
+        assertThat(lookUp()).isEqualTo(calls);
+        assertDuplicate(authorizeAt(adapter, "second", GOOD_CARD));
+    }
+
+    @Test
+    void aLostRefundThatHasFailedComesBack() {
+        authorize();
+        capture();
+        dump();
+        stripe.account.setRefunds("failed");
+        refund("failed", "ref_" + "a".repeat(32), 300);
+        stripe.account.editIntents(intent -> intent.withObject("latest_charge").put("amount_refunded", 0));
+        restore();
+        assertThat(adapter.get("calls?caller=shard").status()).isEqualTo(200);
+
+        assertThat(lookUp().findValuesAsString("result")).containsExactly("authorized", "captured", "not_refunded");
+    }
+
     @Test
     void aLookUpTellsAnOrdersOwnCaptureFromOneByHand() {
         authorize();

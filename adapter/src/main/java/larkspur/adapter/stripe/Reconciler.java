@@ -93,10 +93,11 @@ record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans pl
                         .noneMatch(call -> isAbout(call, Operation.CAPTURE, intent))) {
             plans.putBack(captureOf(intent), row.order(), customer, null);
         }
-        if (Holds.refunded(intent) > 0) {
+        // A refund that has failed does not count as refunded, and may still be owed.
+        if (Holds.refunded(intent) > 0 || (Holds.wasCaptured(intent) && plans.hasListedRefund(row.order()))) {
             for (Refund refund : refunds.all(intent.getId())) {
-                lostRefund(row.order(), intent, refund)
-                        .ifPresent(lost -> plans.putBack(lost, row.order(), customer, null));
+                lostCalls(row.order(), intent, refund)
+                        .forEach(lost -> plans.putBack(lost, row.order(), customer, null));
             }
         }
     }
@@ -111,24 +112,32 @@ record Reconciler(Intents intents, IntentCopy copy, RefundList refunds, Plans pl
     }
 
     /** The nodes read a refund's id and amount from its key. They ask again about one that has no verdict, as about any that a call names. */
-    private Optional<Attempt> lostRefund(String order, PaymentIntent intent, Refund refund) {
+    private List<Attempt> lostCalls(String order, PaymentIntent intent, Refund refund) {
         String id = Metadata.get(refund.getMetadata(), Metadata.REFUND).orElse("");
         String name = nameInKeys(refund).orElse(null);
         if (name == null || refund.getAmount() == null || plans.hasKeyWith(order, name)) {
-            return Optional.empty();
+            return List.of();
         }
-        return Optional.of(new Attempt(
-                "%s-refund-%s-%d".formatted(order, name, Amounts.inMinorUnits(refund.getAmount(), intent)),
-                Operation.REFUND,
-                Optional.of(RefundAction.planOfMade(intent.getId(), id, refund.getAmount())),
-                RefundAction.outcomeOf(refund)));
+        String ending = "refund-%s-%d".formatted(name, Amounts.inMinorUnits(refund.getAmount(), intent));
+        Optional<Plan> plan = Optional.of(RefundAction.planOfMade(intent.getId(), id, refund.getAmount()));
+        Attempt call = new Attempt(order + "-" + ending, Operation.REFUND, plan, RefundAction.outcomeOf(refund));
+        return RefundMemos.in(refund.getMetadata())
+                .map(memo -> Verdict.of("nothing").with("reason", "refund").with("memo", memo))
+                .map(note ->
+                        List.of(new Attempt(order + "-void-" + ending, Operation.VOID, plan, Optional.of(note)), call))
+                .orElse(List.of(call));
     }
 
-    /** How the keys of a refund's calls spell its id. It is empty unless the nodes have asked for that refund. */
+    /** It is empty unless the nodes have asked for that refund. */
     static Optional<String> nameInKeys(Refund refund) {
         return Metadata.get(refund.getMetadata(), Metadata.REFUND)
                 .filter(REFUND_ID.asMatchPredicate())
-                .map(id -> id.replace("_", ""));
+                .map(Reconciler::nameInKeys);
+    }
+
+    /** How the keys of a refund's calls spell its id. */
+    static String nameInKeys(String refund) {
+        return refund.replace("_", "");
     }
 
     /** The note of an amendment may be lost too, and the amount then tells the nodes the order's total. */

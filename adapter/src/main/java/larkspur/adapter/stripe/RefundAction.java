@@ -9,6 +9,7 @@ import com.stripe.param.RefundCreateParams;
 import com.stripe.service.RefundService;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,9 @@ record RefundAction(
     /** The plan's field for the refund's id. */
     private static final String REFUND = "larkspur_refund";
 
+    /** That of the refund's first note, so that all its tries have the same metadata. */
+    private static final String MEMO = "memo";
+
     /** The plan's deadline. It is on Stripe's clock, since the clocks of a suspended machine may stand still. */
     private static final String SEND_BEFORE = "send_before";
 
@@ -78,7 +82,7 @@ record RefundAction(
         String id = call.text("refund");
         Listing listing = refunds.find(intent, id);
         long charged = Long.parseLong(capture.get().get(Intents.AMOUNT));
-        Plan plan = new Plan(Map.of(
+        Map<String, String> fields = new HashMap<>(Map.of(
                 Intents.INTENT,
                 intent,
                 Intents.AMOUNT,
@@ -89,6 +93,8 @@ record RefundAction(
                 listing.refund().isPresent() ? ALREADY_MADE : amount.getAsLong() > charged / 2 ? BY_TOTAL : BY_CLAIM,
                 SEND_BEFORE,
                 listing.at().plus(SAFE_TO_REPEAT).toString()));
+        reconciler.plans().firstMemo(call.order(), Reconciler.nameInKeys(id)).ifPresent(memo -> fields.put(MEMO, memo));
+        Plan plan = new Plan(fields);
         if (listing.refund().isPresent()) {
             // A pending refund keeps this key, so that the nodes ask about it by look-ups.
             return isPending(listing.refund().get())
@@ -152,6 +158,7 @@ record RefundAction(
                 .setPaymentIntent(plan.get(Intents.INTENT))
                 .setAmount(Long.valueOf(plan.get(Intents.AMOUNT)))
                 .putMetadata(Metadata.REFUND, plan.get(REFUND))
+                .putAllMetadata(RefundMemos.toMetadata(plan.fields().get(MEMO)))
                 .build();
         String key = plan.get(Intents.INTENT) + "/" + plan.get(REFUND);
         if (claims.wasRefused(key)) {
