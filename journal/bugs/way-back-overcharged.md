@@ -12,4 +12,7 @@
 
 **Cost.** A cluster that has gone back needs the later release for any further recovery.
 
-**What is left.** A raise to version 6 that release 0.6.0 made has left no mark, so 0.5.0 is not stopped there until the raise to 7.
+**A raise that 0.6.0 made** has left no mark. The library and the simulators now [pad look-ups](../way-back.md#a-raise-that-left-no-mark) so that 0.5.0 can't read those of later orders, and a recovery reserves the shard if a booking shows version 6.
+The tests are `LookUpPaddingTest`, a case of the simulators' `FencesTest`, and `WayBackTest.soIsOneWhoseRaiseLeftNoMark`. A recovery by 0.6.0 reads 90 KB more for each such order.
+
+**What is left.** Until the raise to 7, release 0.5.0 is not stopped by other adapters, nor from carrying on orders that 0.6.0 has recovered.

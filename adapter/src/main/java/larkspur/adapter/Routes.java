@@ -12,6 +12,7 @@ import larkspur.transport.HttpResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The API of docs/providers.md. A request blocks its thread until it has been answered. */
 final class Routes {
@@ -26,6 +27,7 @@ final class Routes {
     private final Health checks;
     private final FenceTable fences;
     private final CallTable calls;
+    private final LookUpPadding padding;
     private final KeyTable keys;
     private final KeyProtocol protocol;
 
@@ -33,6 +35,7 @@ final class Routes {
         this.backend = backend;
         fences = new FenceTable(database);
         calls = new CallTable(database);
+        padding = new LookUpPadding(database);
         keys = new KeyTable(database);
         Map<Operation, Action> actions = KeptJobs.addTo(backend.actions(), database);
         protocol = new KeyProtocol(keys, actions, InstantSource.system());
@@ -155,7 +158,8 @@ final class Routes {
                 protocol.review(protocol.close(close, order));
             }
         }
-        return Answers.json(200, calls.ofOrder(order, cursor));
+        ObjectNode answer = calls.ofOrder(order, cursor);
+        return Answers.json(200, cursor == null ? padding.addIfNeeded(order, answer) : answer);
     }
 
     private HttpResponse install(HttpRequest request) {

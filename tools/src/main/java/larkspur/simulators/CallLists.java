@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.simulators.Answers.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,13 @@ final class CallLists {
 
     private static final int VERDICTS_IN_A_PAGE = 500;
 
+    /** What the adapter library's {@code LookUpPadding} adds, so that release 0.5.0 can't recover an order of cluster version 6. */
+    private static final List<?> PADDING =
+            Collections.nCopies(256, Json.MAPPER.readTree("""
+                    {"key": "padding", "operation": "none", "result": "none", "decline_code": "%s", "short": null}""".formatted("-".repeat(255))));
+
     record OfOrder(
-            List<Verdict> verdicts,
+            List<?> verdicts,
             List<Unanswered> unanswered,
             @Nullable String nextCursor) {}
 
@@ -60,8 +67,10 @@ final class CallLists {
 
     private final Books books;
     private final OpenCalls open;
+    private final Callers callers;
 
-    CallLists(Books books, OpenCalls open) {
+    CallLists(Books books, OpenCalls open, Callers callers) {
+        this.callers = callers;
         this.books = books;
         this.open = open;
     }
@@ -76,6 +85,12 @@ final class CallLists {
         open.of(order).forEach(call -> add(unanswered, call.key(), call.operation(), call.contents()));
         List<Verdict> verdicts = verdictsIn(lines);
         verdicts.forEach(verdict -> unanswered.remove(verdict.key()));
+        if (cursor == null && needsPadding(lines)) {
+            return new OfOrder(
+                    Stream.concat(verdicts.stream(), PADDING.stream()).toList(),
+                    List.copyOf(unanswered.values()),
+                    null);
+        }
         int from = cursor == null || cursor.isEmpty() ? 0 : Math.min(Integer.parseInt(cursor), verdicts.size());
         int to = from + VERDICTS_IN_A_PAGE;
         return cursor != null && to < verdicts.size()
@@ -105,6 +120,15 @@ final class CallLists {
             bytes += Json.bytes(page.getLast()).length;
         }
         return new Page(page, null);
+    }
+
+    private boolean needsPadding(List<LedgerLine> lines) {
+        return lines.stream()
+                        .anyMatch(line -> line.awaits() != null
+                                || "passed".equals(line.contents().reason()))
+                && lines.stream()
+                        .anyMatch(line -> line.caller() != null
+                                && callers.get(line.caller()).hasLeaseOfAnotherFence());
     }
 
     private static void add(Map<String, Unanswered> calls, @Nullable String key, Operation operation, Contents body) {

@@ -37,6 +37,10 @@ final class Callers {
             return lease == null ? "" : lease.position;
         }
 
+        boolean hasLeaseOfAnotherFence() {
+            return lease != null && !fence.isEmpty() && !lease.position.startsWith(fence + "-");
+        }
+
         long renewal() {
             return lease == null ? 0 : lease.renewal;
         }

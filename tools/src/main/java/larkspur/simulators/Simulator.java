@@ -81,7 +81,7 @@ public final class Simulator implements HttpHandler {
                 conditions,
                 capacity,
                 callers,
-                new CallLists(books, open),
+                new CallLists(books, open, callers),
                 new Declaration(provider, books, conditions, clock, random));
         routes.put("/v1/" + Operation.ADAPTER, fences::adapter);
         routes.put("/v1/" + Operation.FENCE, fences::fence);

@@ -192,6 +192,26 @@ class FencesTest {
         assertThat(rig.authorize("k").detail()).contains("both a Caller and a Position");
     }
 
+    @Test
+    void anOrderOfVersion6IsPaddedForRelease050WhileItsCallersNewFenceHasNoLease() {
+        install("a", "", "");
+        renewAt("a-1");
+        at("a-1").call("void", "o1", "note", "'customer':'c1','of':'none','reason':'passed'");
+        assertThat(rig.lookup().verdicts()).hasSize(1);
+
+        install("b", "a", "z");
+        assertThat(rig.lookup().body().get("verdicts")).hasSize(257);
+        assertThat(rig.call("lookup", "o1", null, "'cursor':''").verdicts()).hasSize(1);
+
+        renewAt("b-2");
+        assertThat(rig.lookup().verdicts()).hasSize(1);
+    }
+
+    private void renewAt(String position) {
+        rig.send(
+                "POST", "/v1/leases", null, "{'leases':[{'caller':'%s','position':'%s'}]}".formatted(CALLER, position));
+    }
+
     private Rig at(String position) {
         rig.headers = Headers.of("caller", CALLER, "position", position);
         return rig;

@@ -93,6 +93,22 @@ class WayBackTest {
         });
     }
 
+    @Test
+    void soIsOneWhoseRaiseLeftNoMark() {
+        Shop.run(PLAN, AT_VERSION_5, shop -> {
+            for (Provider provider : Provider.values()) {
+                shop.world.providers.rewriteAnswers(
+                        provider, body -> body.replaceAll("\"fence\":\"cluster-version-6\",", "\"fence\":null,"));
+            }
+            SeenOrder order = goBackWithAnUnfinishedOrder(shop);
+
+            assertThat(shop.world.fleet.leaders().storedClosedReasons())
+                    .isNotEmpty()
+                    .allMatch(reason -> reason.contains("cluster version 6"));
+            shop.intervene("replay", order);
+        });
+    }
+
     private static SeenOrder goBackWithAnUnfinishedOrder(Shop shop) {
         Backups.Copy copy = shop.world.backups.take();
         assertThat(AbilitiesTest.upgradeAndRaise(shop)).isEqualTo(new Topology.Done());

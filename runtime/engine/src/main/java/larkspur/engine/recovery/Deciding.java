@@ -25,6 +25,7 @@ import larkspur.engine.fence.Region;
 import larkspur.engine.gate.Gate;
 import larkspur.engine.transactions.Failures;
 import larkspur.engine.v1.RecoveryReply;
+import larkspur.platform.Feature;
 import larkspur.platform.FileAbsent;
 import larkspur.spi.Bytes;
 import larkspur.spi.CallKey;
@@ -281,6 +282,9 @@ final class Deciding {
 
     private void decide(Inquiry inquiry) {
         ByteString key = inquiry.subject.key();
+        if (inquiry.calls.stream().anyMatch(call -> !call.getAwaits().isEmpty())) {
+            run.shownVersion = Feature.DISPATCH.firstVersion();
+        }
         RuntimeException failure = run.store.attempt(tx -> {
             if (!run.rules.decide(
                     tx,

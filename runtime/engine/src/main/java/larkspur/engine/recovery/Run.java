@@ -43,6 +43,9 @@ final class Run {
     /** One store of each of the shard's groups. This leader's own group is last. */
     final List<StoreId> groups;
 
+    /** A cluster version that the subjects' calls show, or 0. It stands in for the mark that release 0.6.0 did not leave. */
+    int shownVersion;
+
     private final LeaderRouter router;
     private final Map<Long, Consumer<RecoveryReply>> asked = new HashMap<>();
     private boolean ended;

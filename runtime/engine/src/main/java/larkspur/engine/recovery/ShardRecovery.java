@@ -217,16 +217,18 @@ public final class ShardRecovery {
     }
 
     private void open(Run run, Fencing.Fenced fenced) {
-        run.write(tx -> opening(tx, fenced), request -> open(run, request));
+        run.write(
+                tx -> opening(tx, fenced, Math.max(fenced.markedVersion(), run.shownVersion)),
+                request -> open(run, request));
     }
 
-    private RecoveryRequest.Builder opening(Transaction tx, Fencing.Fenced fenced) {
+    private RecoveryRequest.Builder opening(Transaction tx, Fencing.Fenced fenced, int versionOfCalls) {
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setOpenIn(fenced.timeline())
                 .putAllAdapters(fenced.adapters())
                 .setMovedThrough(fenced.hasFormerRegions() ? rules.presentStamp(tx) : 0);
-        if (fenced.markedVersion() > tx.clusterVersion()) {
-            request.setReservedForVersion(fenced.markedVersion()).setReservedThrough(rules.lastStamp(tx));
+        if (versionOfCalls > tx.clusterVersion()) {
+            request.setReservedForVersion(versionOfCalls).setReservedThrough(rules.lastStamp(tx));
         }
         if (RecoveryRow.read(tx).getRestartsStreams()) {
             rules.outageClocks(tx).forEach((service, clock) -> request.putOutageClocks(service, clock.toByteString()));
