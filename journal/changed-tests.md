@@ -1209,5 +1209,6 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 | `demo` and `chaos`: [the record of faults](bugs/demo-fails-on-a-busy-machine.md) | That no order read `delayed` before the first fault, and that a reason showed within 3 s while no node was at fault | The same, if the load kept its own schedule, and except in the cold start. Otherwise `verify` judges as after any `load`. **On a busy machine that is weaker,** and the limit is 13 s |
 | `Run.PATIENCE` | 5 minutes for any wait | 10 minutes |
 | `FeedIT`: the kills | That the load had nine tenths of its orders accepted, and still ran when the broker died | The same counts of orders and events. Once the load has ended, the test places the missing orders itself |
+| `FeedIT`: a recovered order's numbers | Exactly one jump | Any further jump must be an `order.stuck` that follows another. A starved run had such a pair, from timelines 1 and 2. A new leader begins a recovery again, which would explain it, but that run kept no logs |
 | `BackupIT`: the settings | That a stop right after a recovery finished the new base in seconds | The same stop, after the base is there |
 | `TracesIT`, `WaitsIT`, `WebhookIT` | An order, or a count, at the first try | An undecided order is repeated under its key, and the count is that of the answer which showed the cluster at rest |

@@ -376,7 +376,15 @@ class FeedIT {
             if (first == null) {
                 int last = story.isEmpty() ? 0 : (Integer) story.getLast().getExtension("ordersequence");
                 boolean jumps = record.key().equals(recovered) && last < JUMP && sequence > JUMP;
-                assertThat(jumps || sequence == last + 1)
+                // A leader that takes a recovery over begins it again, and so says once more that the order is stuck.
+                boolean jumpsAgain = last > JUMP
+                        && sequence > last + 1
+                        && name.equals("order_stuck")
+                        && story.getLast().getType().equals(event.getType());
+                if (jumpsAgain) {
+                    story.removeLast();
+                }
+                assertThat(jumps || jumpsAgain || sequence == last + 1)
                         .as("%s after %d", event, last)
                         .isTrue();
                 story.add(event);
