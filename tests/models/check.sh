@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | unchecked-start | membership | stand-in | joint | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: tests/models/check.sh [quick | start-gate | cold-start | old-folders | unchecked-start | membership | stand-in | returns | joint | placement | twins | fence | regions | lease | founding | split | new-shards | rollback | answered | way-back] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -74,6 +74,25 @@ stand_in() {
   check 0 "$@" -DCHANGES=1 -DLOSSES=0 -DRESTARTS=1 -DWRITES=0
   storage=-DHC4 check 0 "$@" -DCHANGES=1 -DLOSERS=11
   storage=-DHC4 check 0 "$@" -DCHANGES=3 -DLOSERS=9 -DWRITES=0
+}
+
+returns() {
+  model=membership
+  set -- "$@" -DN=4 -DRETURNS -DFEWEST_MEMBERS=3 -DDELETIONS=0 -DLEAVERS=4
+  check 1 "$@" -DWRITES=0 -DCHANGES=2 -DLOSSES=0 -DNO_ENDING_THE_ABSENCE
+  check 1 "$@" -DSTAND_IN -DSTOOD_IN -DCHANGES=1 -DLOSERS=1 -DNO_RECORD -DONLY_KEPT
+  set -- "$@" -DSTAND_IN -DWRITES=0
+  check 1 "$@" -DCHANGES=1 -DLOSERS=1 -DNO_ASKING_THE_RETURNED
+  check 0 "$@" -DCHANGES=1
+  set -- "$@" -DSTOOD_IN
+  check 1 "$@" -DCHANGES=2 -DLOSSES=0 -DNO_RETURN_IN_ITS_OWN_LOG
+  check 1 "$@" -DCHANGES=2 -DLOSERS=1 -DNO_EARLIER_LEARNER
+  check 0 "$@" -DCHANGES=2 -DLOSERS=1
+  check 1 "$@" -DCHANGES=1 -DLOSSES=2 -DLOSERS=9 -DRESTARTS=1 -DNO_FIRST_HAND
+  storage=-DHC4 check 0 "$@" -DCHANGES=1 -DLOSSES=2 -DLOSERS=9 -DRESTARTS=1
+  check 1 "$@" -DCHANGES=1 -DTWIN -DLOSERS=1 -DNO_EPOCHS_WITH_RETURNS
+  storage=-DHC4 check 1 "$@" -DCHANGES=1 -DTWIN -DLOSSES=2 -DLOSERS=3 -DNO_ASKING_THE_STAND_IN
+  storage=-DHC4 check 0 "$@" -DCHANGES=1 -DTWIN -DLOSSES=2 -DLOSERS=3
 }
 
 membership() {
@@ -300,6 +319,7 @@ case "${1:-}" in
   unchecked-start) shift; unchecked_start "$@" ;;
   membership) shift; membership "$@" ;;
   stand-in) shift; stand_in "$@" ;;
+  returns) shift; returns "$@" ;;
   joint) shift; joint "$@" ;;
   placement) shift; placement "$@" ;;
   twins) shift; twins "$@" ;;
@@ -312,5 +332,5 @@ case "${1:-}" in
   rollback) shift; rollback "$@" ;;
   answered) shift; answered "$@" ;;
   way-back) shift; way_back "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; unchecked_start "$@"; membership "$@"; stand_in "$@"; joint "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; old_folders "$@"; unchecked_start "$@"; membership "$@"; stand_in "$@"; returns "$@"; joint "$@"; placement "$@"; twins "$@"; fence "$@"; regions "$@"; lease "$@"; founding "$@"; split "$@"; new_shards "$@"; rollback "$@"; answered "$@"; way_back "$@" ;;
 esac

@@ -19,6 +19,9 @@
  * -DSTAND_IN makes the last node a stand-in: a learner that is sent no entry. In place of ELECTABLE it checks that once a stand-in has
  * taken a voter's place, all others can restart and elect a leader while that voter stays silent. The voter keeps its log meanwhile.
  *
+ * -DRETURNS lets a membership of two voters name the voter that has left as away. It votes again for whoever knows that the learner has recorded its
+ * return, and gates then ask it too. With -DSTAND_IN it also checks RETURNED: that node, either voter and the learner can elect a leader.
+ *
  * -DJOINT lets a promotion to four voters name two that stay, and that are a quorum by themselves. Neither may leave in the next change.
  *
  * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
@@ -68,6 +71,12 @@
 #ifndef LEARNERS
 #define LEARNERS 0
 #endif
+/* A learner beside three voters has searches of its own. */
+#ifdef RETURNS
+#define mayAddLearner(leader) false
+#else
+#define mayAddLearner(leader) true
+#endif
 #define NOBODY N
 
 /* All logs are paths in one tree, so a position names an entry, and also the log that ends with it. 0 is the empty log. */
@@ -94,9 +103,25 @@ byte ends[(TERMS + 1) * (TERMS + 1)];
 #define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define isMajority(set, all) (2 * count((set) & (all)) > count(all))
 #define max(a, b) ((a) > (b) -> (a) : (b))
-#define votersOf(x) voters[inForce[x]]
+#ifdef RETURNS
+byte absent[POSITIONS];
+/* As far as x knows, this learner has recorded a return for its memberships up to this term. */
+byte returnTerms[N * N];
+#define returnTerm(x, learner) returnTerms[(x) * N + (learner)]
+#define learnerOf(e) (members[e] - voters[e] == 8 -> 3 : (members[e] - voters[e]) / 2)
+#define returned(x, e) (absent[e] != 0 && returnTerm(x, learnerOf(e)) >= termOf(e) -> absent[e] : 0)
+/* The absent voter that x counts in its quorums. See `reckon`. */
+byte counted[N];
+#define countedAgain(x) counted[x]
+#define keepers(e) (members[e] | absent[e])
+#else
+#define keepers(e) members[e]
+#define returned(x, e) 0
+#define countedAgain(x) 0
+#endif
+#define votersOf(x) (voters[inForce[x]] | countedAgain(x))
 #define isQuorum(set, x) (isMajority(set, votersOf(x)) || (pairOf(x) != 0 && ((set) & pairOf(x)) == pairOf(x)))
-#define membersOf(x) members[inForce[x]]
+#define membersOf(x) (members[inForce[x]] | countedAgain(x))
 
 mtype = { FOLLOWER, CANDIDATE, LEADER };
 mtype role[N];
@@ -135,7 +160,7 @@ hidden byte i, j, k, m, set, required, missing, recorded, holders, opened, winne
 #ifdef TWIN
 /* The node with two processes, the peers that know of the second, and the state of the process that is not taking this step. */
 #define SCALARS 15
-byte twin = NOBODY, knowSecond, other[SCALARS + 3 * N];
+byte twin = NOBODY, knowSecond, other[SCALARS + 4 * N + 1];
 /* For each node, the peers whose next ticket tells it of the second. */
 byte tellers[N];
 bool isFirstsTurn;
@@ -143,10 +168,15 @@ hidden byte swapped;
 
 inline swap(variable, place) { swapped = variable; variable = other[place]; other[place] = swapped }
 inline keep(variable, place) { other[place] = variable }
+#ifdef RETURNS
+#define returnsOfTwin(f) f(counted[twin], SCALARS + 4 * N); for (i : 0 .. N - 1) { f(returnTerm(twin, i), SCALARS + 3 * N + i) }
+#else
+#define returnsOfTwin(f)
+#endif
 #define eachOfTwin(f) \
   f(role[twin], 0); f(term[twin], 1); f(logs[twin], 2); f(map[twin], 3); f(votes[twin], 4); f(commitOf[twin], 5); f(voted[twin], 6); \
   f(known[twin], 7); f(inForce[twin], 8); f(floors[twin], 9); f(open[twin], 10); f(pastFloor[twin], 11); f(newest[twin], 12); \
-  f(witnesses[twin], 13); f(answered[twin], 14); \
+  f(witnesses[twin], 13); f(answered[twin], 14); returnsOfTwin(f) \
   for (i : 0 .. N - 1) { f(match(twin, i), SCALARS + i); f(report(twin, i), SCALARS + N + i); f(reportedMembership(twin, i), SCALARS + 2 * N + i) }
 inline changeTurn() { d_step { eachOfTwin(swap); isFirstsTurn = !isFirstsTurn } }
 #define liveOn(x) if :: twin == NOBODY && open[x] -> twin = x; eachOfTwin(keep) :: else -> knowSecond = knowSecond & ~only(x) fi;
@@ -172,6 +202,38 @@ inline learnEpochIf(condition, x) {
 #define hear(x, y) true
 #define meet(x, y)
 #define passEpochs(from, to)
+#endif
+
+/* News of a return comes only in an answer, beside the epochs. Whoever hears it makes every peer fetch a new ticket, and so passes it on. */
+#ifdef RETURNS
+hidden byte isNews;
+/* A voter takes it only from the learner, whose gate asks that voter in turn. */
+#ifdef NO_FIRST_HAND
+#define isToldOf(learner, x, peer) true
+#else
+#define isToldOf(learner, x, peer) ((learner) == (peer) || (learner) == (x) || has(absent[known[peer]] | absent[inForce[peer]], x))
+#endif
+inline hearOfReturns(x, peer) {
+  isNews = false;
+  for (m : 0 .. N - 1) {
+    if :: isToldOf(m, x, peer) && returnTerm(peer, m) > returnTerm(x, m) -> isNews = true; returnTerm(x, m) = returnTerm(peer, m) :: else fi
+  }
+  reckon(x);
+#ifndef NO_EPOCHS_WITH_RETURNS
+  if :: isNews -> passEpochs(peer, x) skip :: else fi;
+#endif
+  skip
+}
+#ifdef NO_GATE_BEFORE_RECORDING
+#define mayRecord(x) true
+#else
+#define mayRecord(x) open[x]
+#endif
+#define passReturns(from, to) hearOfReturns(to, from);
+#define forgetReturns(x) for (i : 0 .. N - 1) { returnTerm(x, i) = 0 }
+#else
+#define passReturns(from, to)
+#define forgetReturns(x)
 #endif
 
 /* A new member must already know of each voter's latest process, since it may be the only one left to tell of it. */
@@ -229,6 +291,16 @@ inline learnEpochIf(condition, x) {
 #define asked(entry) (count(voters[entry]) > 2 -> voters[entry] : members[entry])
 #endif
 
+#if defined(NO_ASKING_THE_RETURNED)
+#define askedBy(x, entry) asked(entry)
+#elif defined(NO_ASKING_THE_STAND_IN)
+/* A gate that has reached the node that is away does without the stand-in. */
+#define askedBy(x, entry) (absent[entry] != 0 && has(withoutStandIn, x) -> voters[entry] | absent[entry] : asked(entry) | returned(x, entry))
+byte withoutStandIn;
+#else
+#define askedBy(x, entry) (asked(entry) | returned(x, entry))
+#endif
+
 /*
  * A leader changes nothing until its log is committed, so the membership before the latest in any log is committed. A
  * replica goes by the latest in its log, unless it knows of a later one that is committed.
@@ -239,6 +311,12 @@ inline reckon(x) {
   known[x] = max(known[x], effective[parent[effective[logs[x]]]]);
 #endif
   inForce[x] = max(known[x], effective[logs[x]]);
+#ifdef RETURNS
+  counted[x] = returned(x, inForce[x]);
+#ifndef NO_EARLIER_LEARNER
+  counted[x] = (returned(x, known[x]) == absent[known[x]] -> counted[x] : 0);
+#endif
+#endif
 #ifdef REPORTED_FLOOR
   /* As in the directory, and on a marked folder. */
   floors[x] = 0;
@@ -251,10 +329,10 @@ inline reckon(x) {
 
 inline findRequired(x) {
   reckon(x);
-  required = asked(known[x]);
+  required = askedBy(x, known[x]);
 #ifndef NO_ASKING_UNCOMMITTED
-  required = required | asked(inForce[x]);
-  for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> asked(reportedMembership(x, i)) : 0) }
+  required = required | askedBy(x, inForce[x]);
+  for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> askedBy(x, reportedMembership(x, i)) : 0) }
 #endif
   required = required & ~only(x);
   missing = required & ~answered[x]
@@ -301,11 +379,11 @@ inline latchFloor(x) {
 
 inline ask(x, peer) {
   dropWordIf(wordOf == x && wordAt == peer)
-  meet(x, peer) passEpochs(peer, x)
+  meet(x, peer) passEpochs(peer, x) passReturns(peer, x)
 #ifdef NO_VOTERS_ONLY_FLOOR
   j = logs[peer];
 #else
-  j = (has(votersOf(peer), peer) -> logs[peer] : 0);
+  j = (has(voters[inForce[peer]] | returned(peer, inForce[peer]), peer) -> logs[peer] : 0);
 #endif
   report(x, peer) = (has(answered[x], peer) && report(x, peer) < j -> report(x, peer) : j);
   answered[x] = answered[x] | only(peer);
@@ -332,6 +410,10 @@ inline openGate(x) {
   open[x] = true; witnesses[x] = required; answered[x] = required;
   term[x] = max(max(term[x], highestTerm[x]), termOf(known[x])); voted[x] = true; highestTerm[x] = 0;
   for (i : 0 .. N - 1) { reportedMembership(x, i) = 0; report(x, i) = (has(required, i) -> report(x, i) : 0) }
+#if defined(RETURNS) && defined(STAND_IN)
+  /* A stand-in has no floor to reach. */
+  lostDisk = (lostDisk == x && x == N - 1 && !isFirstOfTwo(x) -> NOBODY : lostDisk);
+#endif
   latchFloor(x)
 }
 
@@ -346,6 +428,26 @@ inline change(x, newVoters, newMembers) {
   append(x);
   effective[p] = p; voters[p] = j; members[p] = k; reckon(x); match(x, b) = (has(k, b) -> match(x, b) : 0)
 }
+
+#ifdef RETURNS
+/* The learner is swapped or added, and this node is away, or none. */
+inline changeBeside(x, twoVoters, learner, node) { set = node; change(x, twoVoters, j | only(learner)); absent[logs[x]] = set; reckon(x) }
+/* Leaders that go by a membership with an absent voter may count that one, so the next adds no other voter. */
+#define mayAddVoter(leader, x) (countedAgain(leader) != 0 || (absent[inForce[leader]] & ~only(x)) == 0)
+#ifdef NO_CATCHING_UP_ON_RETURN
+#define mayCountOnReturned(leader) true
+#else
+#define hasHeard(leader, x) (!has(countedAgain(leader), x) || match(leader, x) > 0)
+#define mayCountOnReturned(leader) (hasHeard(leader, 0) && hasHeard(leader, 1) && hasHeard(leader, 2) && hasHeard(leader, 3))
+#endif
+#else
+#define mayAddVoter(leader, x) true
+#define mayCountOnReturned(leader) true
+#endif
+#ifdef NO_ENDING_THE_ABSENCE
+#undef mayAddVoter
+#define mayAddVoter(leader, x) true
+#endif
 
 inline lead(x) {
   assert(end(term[x], term[x]) == 0); /* ELECTED */
@@ -409,12 +511,29 @@ inline checkElectable() {
   assert(winners > 0) /* ELECTABLE */
 }
 
+#ifdef RETURNS
+/* The other voter is dead. This one has its learners record the return, and then it or the returned node must be able to win. */
+inline checkReturned(x) {
+  b = absent[inForce[x]] / 2;
+  if :: absent[known[x]] != 0 -> returnTerm(x, learnerOf(known[x])) = TERMS :: else fi;
+  returnTerm(x, learnerOf(inForce[x])) = TERMS;
+  newest[b] = known[x]; reckon(b);
+#ifndef NO_RETURN_IN_ITS_OWN_LOG
+  if :: absent[inForce[b]] != 0 -> returnTerm(x, learnerOf(inForce[b])) = TERMS :: else fi;
+#endif
+  reckon(x); passReturns(x, b) skip;
+  set = only(x) | only(b);
+  assert(!has(votersOf(b) | absent[inForce[b]], b) || logs[x] >= logs[b] && isQuorum(set, x) || logs[b] >= logs[x] && isQuorum(set, b)) /* RETURNED */
+}
+#endif
+
 #ifdef NO_WHOLE_LOG
 #define isSettled(x) (commitOf[x] > 0 && commitOf[x] >= inForce[x])
 #else
 #define isSettled(x) (commitOf[x] == logs[x])
 #endif
-#define mayChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
+#define mayAppendChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
+#define mayChange(x) (mayAppendChange(x) && mayCountOnReturned(x))
 #ifdef NO_KEEPING_THE_PAIR
 #define isInPair(leader, x) false
 #else
@@ -433,7 +552,8 @@ inline checkElectable() {
 #ifdef NO_STAND_IN
 #define isToBeElectable true
 #else
-#define isToBeElectable (changes == 1 && has(members[effective[committed]], N - 1) && count(voters[effective[committed]]) == 2)
+#define isReturnKnown (returned(0, effective[committed]) || returned(1, effective[committed]) || returned(2, effective[committed]) || returned(3, effective[committed]))
+#define isToBeElectable (changes == 1 && has(members[effective[committed]], N - 1) && count(voters[effective[committed]]) == 2 && !isReturnKnown)
 #endif
 #else
 #define getsEntries(x) true
@@ -468,7 +588,7 @@ inline anyNode(x) { anyOf(only(N) - 1, x) }
 inline anyPrefix() { do :: p > 0 -> p = parent[p] :: break od; skip }
 inline anyCommittedMembership() { p = effective[committed]; do :: p > 0 -> p = effective[parent[p]] :: break od; skip }
 /* Leaves in j the latest membership in x's log that includes x. */
-inline latestWith(x) { j = effective[logs[x]]; do :: j > 0 && !has(members[j], x) -> j = effective[parent[j]] :: else -> break od; skip }
+inline latestWith(x) { j = effective[logs[x]]; do :: j > 0 && !has(keepers(j), x) -> j = effective[parent[j]] :: else -> break od; skip }
 
 active proctype group() {
   d_step {
@@ -476,6 +596,11 @@ active proctype group() {
     for (a : 0 .. N - 1) { restart(a); open[a] = has(members[0], a); pastFloor[a] = open[a] }
     term[0] = 1; voted[0] = true; lead(0);
     for (a : 1 .. FOUNDERS / 2) { term[a] = 1; voted[a] = true }
+#ifdef STOOD_IN
+    /* This narrows a search: the stand-in has the last founder's place from the start, though only the leader may know it yet. */
+    logs[1] = logs[0]; match(0, 1) = logs[0]; commit(0, logs[0]);
+    b = FOUNDERS - 1; changeBeside(0, 3, N - 1, only(b)); open[N - 1] = true; b = 0;
+#endif
     a = 0; p = 0
   }
   do
@@ -493,7 +618,7 @@ active proctype group() {
            getTicket(a, b);
            if
            :: role[a] == CANDIDATE && has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) && hear(a, b) ->
-                meet(a, b) hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
+                meet(a, b) passReturns(a, b) passReturns(b, a) hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
                 if :: isQuorum(votes[a], a) -> lead(a) :: else fi
            :: else
            fi
@@ -503,15 +628,15 @@ active proctype group() {
          if
          :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] && hear(a, b) -> p = (getsEntries(b) -> logs[a] : 0); anyPrefix();
               d_step {
-                meet(a, b) getTicket(a, b);
+                meet(a, b) passReturns(a, b) passReturns(b, a) getTicket(a, b);
                 if :: getsEpochs(a, b) -> passEpochs(a, b) skip :: else fi;
                 hearTerm(b, term[a]); follow(b);
                 logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
                 match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p);
                 assert(!commitsOnceStored(a, b) || holds(committed, p)) /* STORED */
               }
-         :: mayChange(a) && !has(membersOf(a), b) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
-         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && learnersKnowEpochs(a, votersOf(a)) ->
+         :: mayChange(a) && !has(membersOf(a), b) && mayAddLearner(a) && knowsEpochs(a, b, votersOf(a)) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
+         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && mayAddVoter(a, b) && learnersKnowEpochs(a, votersOf(a)) ->
               d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
 #ifdef JOINT
          :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) && count(votersOf(a)) == 3 && learnersKnowEpochs(a, votersOf(a)) ->
@@ -521,6 +646,21 @@ active proctype group() {
 #endif
          :: mayRemove(a, b) && count(membersOf(a)) > FEWEST_MEMBERS && (isLearner(a, b) || learnersKnowEpochs(a, votersOf(a) & ~only(b))) ->
               d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
+#ifdef RETURNS
+         /* Two voters stay or are left, beside any learner. The third is away, or has left for good. */
+         :: mayAppendChange(a) && (absent[inForce[a]] != 0 || count(votersOf(a)) == 3) && has((voters[inForce[a]] & LEAVERS) | absent[inForce[a]], b) &&
+            count(votersOf(a) & ~only(b)) == 2 && (mayCountOnReturned(a) || has(absent[inForce[a]], b)) ->
+              anyOf(only(N) - 1 - (votersOf(a) & ~only(b)), p);
+              if
+              :: !knowsEpochs(a, p, votersOf(a) & ~only(b)) || (p == b && !has(absent[inForce[a]], b))
+              :: else ->
+                   if
+                   :: d_step { changeBeside(a, votersOf(a) & ~only(b), p, only(b)) }
+                   :: absent[inForce[a]] != 0 -> d_step { changeBeside(a, votersOf(a) & ~only(b), p, 0) }
+                   fi
+              fi
+         :: mayChange(a) && countedAgain(a) != 0 -> d_step { change(a, votersOf(a), membersOf(a)) }
+#endif
          /* A learner takes a member's place in one step. */
          :: mayRemove(a, b) && count(membersOf(a)) <= FEWEST_MEMBERS && count(membersOf(a)) < N -> anyOf(only(N) - 1 - membersOf(a), p);
               d_step { if :: knowsEpochs(a, p, votersOf(a) & ~only(b)) -> change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b) | only(p)) :: else fi }
@@ -553,6 +693,28 @@ active proctype group() {
            ask(a, b); openGate(a)
          }
 #endif
+#ifdef RETURNS
+    /* A voter asks a learner to record the return. The absent node's own log may name a later learner. */
+    :: open[a] && (absent[known[a]] | absent[inForce[a]]) != 0 ->
+         if :: p = known[a] :: p = inForce[a] :: absent[inForce[a]] != 0 -> p = inForce[absent[inForce[a]] / 2] fi;
+         d_step {
+           b = (absent[p] != 0 && has(voters[p], a) -> learnerOf(p) : a);
+           if
+#ifdef NO_RECORD
+           :: b != a -> returnTerm(a, b) = max(returnTerm(a, b), termOf(p)); reckon(a)
+#else
+           :: b != a && mayRecord(b) && hear(a, b) -> meet(a, b) returnTerm(b, b) = max(returnTerm(b, b), termOf(p)); reckon(b)
+#endif
+           :: else
+           fi
+         }
+#ifndef NO_RECORD
+    :: open[a] -> anyNode(b); d_step { if :: a != b && hear(a, b) && (returnTerm(b, 2) > returnTerm(a, 2) || returnTerm(b, 3) > returnTerm(a, 3)) -> meet(a, b) passReturns(b, a) skip :: else fi }
+#endif
+#endif
+#ifdef NO_ASKING_THE_STAND_IN
+    :: !open[a] && answered[a] == 0 -> withoutStandIn = withoutStandIn ^ only(a)
+#endif
     :: witnesses[a] != 0 -> anyOf(witnesses[a], b); d_step { if :: hear(a, b) -> ask(a, b); latchFloor(a) :: else fi }
     :: restarts < RESTARTS && open[a] && !isFirstOfTwo(a) -> d_step { restarts++; restart(a) }
 
@@ -565,7 +727,7 @@ active proctype group() {
            j = 0;
 #endif
            if
-           :: p >= map[a] && !has(members[p], a) && (p > j || !has(members[j], a)) ->
+           :: p >= map[a] && !has(keepers(p), a) && (p > j || !has(keepers(j), a)) ->
                 deletions++; map[a] = p; logs[a] = 0; term[a] = 0; restart(a);
                 lostDisk = (lostDisk == a && p == effective[committed] -> NOBODY : lostDisk)
            :: else
@@ -579,10 +741,13 @@ active proctype group() {
          d_step {
            if
            :: termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
-                liveOn(a) losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
+                liveOn(a) losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; forgetReturns(a) restart(a)
            :: else
            fi
          }
+#if defined(RETURNS) && defined(STAND_IN) && !defined(ONLY_KEPT) && !defined(TWIN)
+    :: losses + restarts == 0 && absent[inForce[a]] != 0 && has(voters[inForce[a]], a) -> d_step { checkReturned(a); isOver = true }
+#endif
 #if !defined(ONLY_KEPT) && !defined(TWIN)
     :: a == 0 && isToBeElectable -> d_step { checkElectable(); isOver = true }
 #endif
