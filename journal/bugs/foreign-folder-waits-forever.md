@@ -12,6 +12,6 @@ The same 2 s decided whether a founder notices that its number is in use, and wh
 
 **It costs** time where all who are asked are frozen: 10 s for each enquiry instead of 2 s, or 3 s if their machines take no connection. A port that refuses costs nothing, as before.
 
-**Still open.** A node that joined, and that starts on a foreign folder while no member answers, is not asked again. Its founders' machines may serve another cluster by now, so their word is not enough.
+**A node that joined** had the same wait, which was found by reading. It knows the founders only from its folder, and their machines may serve another cluster by now. So it goes on asking the members that `--join` names, whose word would have stopped it at its start too.
 
-**The tests** are that one, which now also starts the node while its peers are frozen, and `JoinClientTest`.
+**The tests** are that one, which now also starts a founder and a node that joined while their peers are frozen, and `JoinClientTest`.

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
@@ -56,6 +57,7 @@ class StartingIT {
         try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=1")) {
             Run.larkspur("init", "--data-dir=" + cluster.dataDir(0)).failedWith("belongs to a cluster already");
             List<Process> nodes = new ArrayList<>();
+            cluster.run("up", "--nodes=4").succeeded();
             cluster.run("down").succeeded();
             Path old = Files.move(cluster.dir().resolve("data"), dir.resolve("old"));
             for (int id = 0; id < TestCluster.NODES; id++) {
@@ -73,22 +75,30 @@ class StartingIT {
             assertThat(nodes.get(2).waitFor(Run.PATIENCE)).isTrue();
             assertThat(nodes.get(2).exitValue()).isEqualTo(70);
 
-            UnaryOperator<String> onOldFolder = option -> option.replace(
-                    cluster.dataDir(2).toString(), old.resolve("node-2").toString());
+            UnaryOperator<String> onOldFolder =
+                    option -> option.replace(cluster.dir().resolve("data").toString(), old.toString());
             Run foreign = Run.of(cluster.editedCommand(2, onOldFolder), "");
             foreign.failedWith("belongs to the cluster");
             assertThat(foreign.exitCode()).isEqualTo(78);
 
-            // Nobody can tell it so as it starts.
+            // Nobody can tell a founder or a node that joined so as they start.
             signal("-STOP", nodes.subList(0, 2));
-            Process unheard = cluster.startEdited(2, onOldFolder);
-            Path log = Path.of(cluster.node(2).path("log").asString());
-            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started node 2"));
+            Map<Integer, Process> unheard =
+                    Map.of(2, cluster.startEdited(2, onOldFolder), 3, cluster.startEdited(3, onOldFolder));
+            for (int id : unheard.keySet()) {
+                await().atMost(Run.PATIENCE).until(() -> logOf(cluster, id).contains("Started node " + id));
+            }
             signal("-CONT", nodes.subList(0, 2));
-            assertThat(unheard.waitFor(Run.PATIENCE)).isTrue();
-            assertThat(unheard.exitValue()).isEqualTo(78);
-            assertThat(log).content().contains("belongs to the cluster");
+            for (var node : unheard.entrySet()) {
+                assertThat(node.getValue().waitFor(Run.PATIENCE)).isTrue();
+                assertThat(node.getValue().exitValue()).isEqualTo(78);
+                assertThat(logOf(cluster, node.getKey())).contains("belongs to the cluster");
+            }
         }
+    }
+
+    private static String logOf(TestCluster cluster, int node) throws IOException {
+        return Files.readString(Path.of(cluster.node(node).path("log").asString()));
     }
 
     private static void signal(String signal, List<Process> nodes) throws IOException, InterruptedException {

@@ -12,10 +12,13 @@ import larkspur.node.v1.JoinResponse;
 import larkspur.transport.NettyLoop;
 
 /**
- * Notices that a founder runs on a folder of another cluster, if no other could tell it so as it started. Its peers refuse its connections, so it
+ * Notices that a node runs on a folder of another cluster, if no other could tell it so as it started. Its peers refuse its connections, so it
  * would otherwise wait for them forever.
+ *
+ * @param members those that its options name, whose word would have stopped it at its start too. A node that joined knows the founders only from
+ *     its folder, and their machines may serve another cluster by now
  */
-record ForeignFolderWatch(JoinClient client, List<URI> founders, NettyLoop loop, Directory directory) {
+record ForeignFolderWatch(JoinClient client, List<URI> members, NettyLoop loop, Directory directory) {
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
     /** Calls the listener at most once, on a thread of its own, with a sentence. */
@@ -33,7 +36,7 @@ record ForeignFolderWatch(JoinClient client, List<URI> founders, NettyLoop loop,
         Thread.sleep(PERIOD);
         while (!loop.call(directory::isConfirmed)) {
             Optional<String> conflict = client.firstAnswer(
-                            founders, JoinClient.enquiry().build(), JoinResponse::getConfirmed)
+                            members, JoinClient.enquiry().build(), JoinResponse::getConfirmed)
                     .flatMap(answer ->
                             loop.call(() -> conflictWith(answer.getMap().getCluster())));
             if (conflict.isPresent()) {

@@ -251,14 +251,14 @@ final class NodeProcess {
                 Releases.CURRENT,
                 ClusterVersion.in(node.directory().clusterMap().settings())));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
-        if (admission.isEmpty()) {
-            new ForeignFolderWatch(
-                            new JoinClient(settings.clusterSecret(), security.members()),
-                            settings.cluster().nodes(),
-                            loop,
-                            node.directory())
-                    .start(reason -> halt(reason, WrongFolder.EXIT_CODE));
-        }
+        new ForeignFolderWatch(
+                        new JoinClient(settings.clusterSecret(), security.members()),
+                        admission
+                                .map(given -> given.joiner().members())
+                                .orElse(settings.cluster().nodes()),
+                        loop,
+                        node.directory())
+                .start(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
                 .flatMap(JoinState::map)
                 .ifPresent(map -> loop.execute(() -> node.directory().takeWelcome(map)));
