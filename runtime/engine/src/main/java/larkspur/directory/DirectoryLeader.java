@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.directory.StandIns.Aim;
@@ -375,13 +376,14 @@ final class DirectoryLeader implements Store.Leader {
 
     /** @param due the verdicts on the commands that the goals take into account */
     private void move(List<Runnable> due) {
+        Predicate<Integer> silent = node -> !roll.mayBeAlive(node);
+        Mover mover = new Mover(clusterMap, roll::isPresent, silent, shortOfDisk, slight);
         if (Feature.STAND_INS.isOnAt(ClusterVersion.in(clusterMap.settings()))) {
-            new StandIns(clusterMap, roll::isPresent, node -> !roll.mayBeAlive(node), roll::hasOutlived, shortOfDisk)
+            new StandIns(clusterMap, roll::isPresent, silent, roll::hasOutlived, shortOfDisk, mover)
                     .steps(goals)
                     .forEach((group, aim) -> aim(clusterMap.groupPlacement(group), aim));
         }
-        new Mover(clusterMap, roll::isPresent, roll::isOverdue, shortOfDisk, slight)
-                .steps(goals, roll.reviews() - seatsChangedAt < QUIET_REVIEWS)
+        mover.steps(goals, roll.reviews() - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(clusterMap.groupPlacement(group), new Aim(target)));
         answerWhenShown(due);
     }

@@ -30,7 +30,8 @@ record StandIns(
         Predicate<Integer> present,
         Predicate<Integer> silent,
         BiPredicate<Integer, Integer> outlived,
-        Set<Integer> shortOfDisk) {
+        Set<Integer> shortOfDisk,
+        Mover mover) {
     /** @param home where the group's copies belong. It differs from the target only while that has a stand-in */
     record Aim(List<Integer> target, List<Integer> home) {
         Aim(List<Integer> target) {
@@ -68,15 +69,29 @@ record StandIns(
         List<Integer> staying = home.stream()
                 .filter(node -> present.test(node) && voters.contains(node))
                 .toList();
-        boolean oneIsAway = home.size() == Founding.COPIES
-                && home.stream().noneMatch(node -> clusterMap.stateOf(node) == NodeRecord.State.GONE)
-                && voters.size() <= Founding.COPIES
-                && staying.size() == Founding.COPIES - 1
-                && home.stream()
-                        .anyMatch(node -> silent.test(node)
-                                && group.getTargetList().contains(node)
-                                && isAwaited(node, home, goal));
-        return oneIsAway ? choose(group, staying, home).map(node -> aim(staying, node, home)) : Optional.empty();
+        if (home.size() != Founding.COPIES
+                || voters.size() > Founding.COPIES
+                || staying.size() != Founding.COPIES - 1) {
+            return Optional.empty();
+        }
+        int away = away(home, staying);
+        // The group's leader swaps a silent voter for its successor by itself, if that one answers.
+        boolean hasSuccessor = !group.getTargetList().contains(away)
+                && group.getTargetList().stream().anyMatch(node -> !home.contains(node) && !silent.test(node));
+        if (!silent.test(away) || hasSuccessor) {
+            return Optional.empty();
+        }
+        if (mover.wouldReplace(away, group, home, goal)) {
+            // A move to a silent successor is taken back, or the repair would wait for it.
+            return Optional.of(new Aim(home)).filter(_ -> !group.getTargetList().contains(away));
+        }
+        return choose(group, staying, home)
+                .filter(_ -> clusterMap.stateOf(away) != NodeRecord.State.GONE)
+                .map(node -> aim(staying, node, home));
+    }
+
+    private static int away(List<Integer> home, List<Integer> staying) {
+        return home.stream().filter(node -> !staying.contains(node)).findFirst().orElseThrow();
     }
 
     /** A new leader of the directory has heard from nobody yet, so only a silence or a word changes anything. */
@@ -84,20 +99,13 @@ record StandIns(
         List<Integer> home = group.getHomeList();
         List<Integer> staying = group.getTargetList().subList(0, Founding.COPIES - 1);
         int standIn = group.getTargetList().getLast();
-        if (home.stream()
-                .anyMatch(node -> !staying.contains(node) && (present.test(node) || !isAwaited(node, home, goal)))) {
+        int away = away(home, staying);
+        if (present.test(away) || mover.wouldReplace(away, group, home, goal)) {
             return Optional.empty();
         }
         return !silent.test(standIn) && clusterMap.stateOf(standIn) == NodeRecord.State.ACTIVE
                 ? Optional.of(new Aim(group.getTargetList(), home))
                 : choose(group, staying, home).map(node -> aim(staying, node, home));
-    }
-
-    /** A node that is lost or is leaving is waited for only while no node is there to take its replica. */
-    private boolean isAwaited(int node, List<Integer> home, List<Integer> goal) {
-        return clusterMap.stateOf(node) == NodeRecord.State.ACTIVE
-                || goal.contains(node)
-                || goal.stream().filter(other -> !home.contains(other)).allMatch(silent);
     }
 
     private static Aim aim(List<Integer> staying, int standIn, List<Integer> home) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issues: a group stays closed although two of its three nodes run. Six nodes are in three zones. */
+/** Two of a group's three nodes run, and one of them starts. Six nodes are in three zones. */
 class StandInGapsTest {
     private static final Integer[] ALL = {0, 1, 2, 3, 4, 5};
     private static final int LEAVING = 4;
@@ -34,7 +34,6 @@ class StandInGapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A voter that is leaving gets no stand-in", withExceptions = KnownFailure.class)
     void aNodeRestartsAfterAZoneHasDiedInWhichItsGroupWasMoving() {
         Predicate<GroupPlacement> isMoving = group -> group.getTargetList().contains(SUCCESSOR)
                 && group.getRecorded().getVotersList().contains(LEAVING);
@@ -54,10 +53,24 @@ class StandInGapsTest {
         town.cluster.start(restarted);
         town.run(15);
 
-        boolean open = isLed(moving, List.of(0, 2, 3, 5));
-        KnownFailure.of(() -> assertThat(open).isTrue());
+        assertThat(isLed(moving, List.of(0, 2, 3, 5))).isTrue();
     }
 
+    @Test
+    void aNodeRestartsBesideOneThatDiedInItsDrainBeforeTheirGroupsHadTheirTurn() {
+        town.neverCaughtUp.add(SUCCESSOR);
+        DirectoryTest.drain(town, 0, LEAVING);
+        town.cluster.losePower(LEAVING);
+        town.run(6);
+
+        for (int restarted : List.of(3, 5)) {
+            town.cluster.losePower(restarted);
+            town.cluster.start(restarted);
+        }
+        assertThat(town.awaitCounting()).isLessThan(Duration.ofSeconds(3));
+    }
+
+    /** Going on without it can lose an order. See journal/absent-voters-return.md. */
     @Test
     @ExpectedToFail(value = "A start needs the stand-in's answer", withExceptions = KnownFailure.class)
     void aGroupWhoseThreeNodesAllStartNeedsNoStandIn() {
