@@ -46,13 +46,13 @@ One machine is never a zone that is down, whatever its size, since a single mach
 ## The price
 
 - A restart in the first 4 s of a peer's silence still waits for that peer. So does any restart in a cluster of three machines.
-- A node that was only cut off for more than 4 s must be promoted before it counts again, which takes both other voters. If one of them dies just as the cut heals, the shard waits for that one. Before, it would have gone on.
+- A node that was only cut off for more than 4 s must be promoted before it counts again, which takes both other voters. If one of them dies just as the cut heals, the shard waited for that one. Before, it would have gone on. [Cluster version 7 mends that](absent-voters-return.md).
 - Each restart of a node costs its groups three changes of members, and each holds the group's writes for one round trip.
 - Shards have two copies for up to an hour while a zone is down. The alarm `copy_missing` stands meanwhile, and a drain of the zone ends the wait.
 
 ### Can the second of those be removed?
 
-The shard waits only if the first node was cut off or frozen. One that has restarted needs both of its peers, as it did in release 0.5.0. None of these ways was built.
+The shard waits only if the first node was cut off or frozen. One that has restarted needs both of its peers, as it did in release 0.5.0. Release 0.6.0 built none of these ways, and [the second has been built since](absent-voters-return.md).
 
 | Option | What stands in its way |
 |---|---|

@@ -12,7 +12,9 @@ its segments and not their bytes, so it went on to its full number, and reused t
 **A short history (K43).** A store with fewer than 2,048 entries came from the leader's log, and was taken without a look at its size. It now comes as a snapshot, which is measured, if its checkpoint covers over 1 MiB of entries.
 `FullDiskTest.aJoinerTakesNoShortHistoryOfLargeOrdersThatLeavesItShort` fails without that.
 
-**Not covered.** A burst since the leader's last checkpoint still comes from the log, unmeasured. `aJoinerTakesNoRecentBurstThatLeavesItShort` is expected to fail. The leader could write a checkpoint before it serves a blank replica, which was not tried.
+**A recent burst (B85).** What came after the leader's last checkpoint was still sent from the log, unmeasured. For a learner the whole log now counts toward that 1 MiB, and a snapshot's offer says how many bytes of rows its source has yet to write.
+The joiner adds those to the files' size. A source that has no checkpoint at all writes one first, which takes about 3 s. A checkpoint before every snapshot would be exact, but would add that wait to each store of a repair.
+`aJoinerTakesNoRecentBurstThatLeavesItShort` fails without that. A source of release 0.6.0 names no such bytes.
 
 **Tests.** `FullDiskTest.aJoinerTakesNoStoreThatLeavesItShortOfTheRoomToMerge` and `SharedLogTest.aSegmentThatHasOutgrownItsSizeCountsForThatAndIsNotReused`.
 

@@ -80,8 +80,11 @@ public enum Feature {
     EARLY_BOOKINGS(7),
     /** The feed tells of a dispatch that brings the tracking number. */
     DISPATCH_EVENTS(7),
-    /** In a move, the two voters that stay are a quorum of the four. An earlier release would let one of those two leave next. */
-    JOINT_CHANGES(7),
+    /**
+     * In a move, the two voters that stay are a quorum of the four, and beside a stand-in the silent voter may vote again. An earlier release would
+     * let one of those two leave next, and would start without asking that voter.
+     */
+    PAIRS_AND_ABSENCES(7),
     /** A refund may name the failed ones that it pays again. An earlier release would pay it without checking that they are still owed. */
     REFUND_RETRIES(7),
 

@@ -8,6 +8,7 @@ import larkspur.platform.Feature;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
+import larkspur.replication.v1.Membership;
 
 /** Questions about a group's row in the map. */
 public final class GroupPlacements {
@@ -31,7 +32,9 @@ public final class GroupPlacements {
 
     /** Its nodes, and any that it may have added without the map's knowledge. A replica that starts would wait for those. Also the one that a stand-in stands for. */
     public static List<Integer> nodesNeededBy(GroupPlacement groupPlacement) {
-        return Stream.of(nodesOf(groupPlacement), stillDropped(groupPlacement), groupPlacement.getHomeList())
+        Membership recorded = groupPlacement.getRecorded();
+        List<Integer> away = recorded.hasAway() ? List.of(recorded.getAway()) : List.of();
+        return Stream.of(nodesOf(groupPlacement), stillDropped(groupPlacement), groupPlacement.getHomeList(), away)
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -101,6 +104,6 @@ public final class GroupPlacements {
                 !stillDropped(groupPlacement).isEmpty(),
                 groupPlacement.getStarted(),
                 new Spread(clusterMap, groupPlacement)::allows,
-                Feature.JOINT_CHANGES.isOnAt(clusterMap.clusterVersion()));
+                Feature.PAIRS_AND_ABSENCES.isOnAt(clusterMap.clusterVersion()));
     }
 }

@@ -102,13 +102,14 @@ class StandInTest {
     }
 
     @Test
-    void aSecondDeathIsAwaitedThoughTheFirstNodeReturns() {
+    void theFirstNodesReturnMakesUpForASecondDeath() {
         town.cluster.process(3).pause();
         town.run(6);
         town.destroy(4);
         town.cluster.process(3).resume();
         town.run(5);
-        assertThat(town.cluster.stores(5).status()).isNotEmpty().allMatch(replica -> replica.leadership() == null);
+        assertThat(town.cluster.stores(5).status()).isNotEmpty().allMatch(replica -> replica.leadership() != null);
+        assertThat(town.awaitCounting()).isLessThan(BRIEFLY);
 
         town.cluster.start(4);
         town.awaitSettledOn(ALL);

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
@@ -46,12 +47,14 @@ final class Appender {
     }
 
     private final GroupLog log;
+    private final IntPredicate isLearner;
     private final Map<Integer, Sent> sent = new HashMap<>();
     private int term;
     /** Numbers the appends. A reply echoes the number. */
     private long lastFlow;
 
-    Appender(GroupLog log) {
+    Appender(GroupLog log, IntPredicate isLearner) {
+        this.isLearner = isLearner;
         this.log = log;
     }
 
@@ -71,10 +74,13 @@ final class Appender {
     }
 
     /** The entry after which a follower is served from the log. A blank one gets rows instead of a long history, and at a set rate. */
-    long oldestFor(long nextIndex) {
-        boolean rows = nextIndex == 1
-                && (log.checkpointIndex() > LONG_HISTORY_ENTRIES || log.checkpointedBytes() > LONG_HISTORY_BYTES);
-        return Math.max(log.base().index(), rows ? log.checkpointIndex() : 0);
+    long oldestFor(int follower, long nextIndex) {
+        // A learner may yet refuse the store, so all of its history counts. Its request then brings a first checkpoint
+        // about.
+        long historyEnd = isLearner.test(follower) ? log.lastIndex() : log.checkpointIndex();
+        boolean rows =
+                nextIndex == 1 && (historyEnd > LONG_HISTORY_ENTRIES || log.bytesUpTo(historyEnd) > LONG_HISTORY_BYTES);
+        return Math.max(log.base().index(), rows ? Math.max(1, log.checkpointIndex()) : 0);
     }
 
     /** A heartbeat for a learner that is to hold no data. Every log matches it, and it commits nothing. */
@@ -98,7 +104,7 @@ final class Appender {
             to.firstFlow = lastFlow + 1;
         }
         to.index = Math.max(to.index, nextIndex - 1);
-        long oldest = oldestFor(nextIndex);
+        long oldest = oldestFor(follower, nextIndex);
         long previous = Math.max(to.index, oldest);
         boolean hasEntries = previous == to.index && previous < log.lastIndex() && to.hasRoom(nextIndex);
         if (!hasEntries && !probe && !heartbeat && query <= to.query) {

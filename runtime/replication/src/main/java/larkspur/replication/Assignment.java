@@ -14,7 +14,7 @@ import larkspur.replication.v1.Membership;
  * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
  * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  * @param keepsApart whether a change from the first voters to the second leaves them on enough machines and in enough zones
- * @param changesJointly all nodes know what {@link Membership#getPairList} means
+ * @param knowsPairsAndAbsences all nodes know what {@link Membership#getPairList} and {@link Membership#getAway} mean
  */
 public record Assignment(
         List<Integer> target,
@@ -24,7 +24,7 @@ public record Assignment(
         boolean recordPlan,
         boolean started,
         BiPredicate<List<Integer>, List<Integer>> keepsApart,
-        boolean changesJointly) {
+        boolean knowsPairsAndAbsences) {
     public Assignment {
         target = List.copyOf(target);
         home = List.copyOf(home);
@@ -45,7 +45,7 @@ public record Assignment(
     }
 
     public boolean names(int node) {
-        return target.contains(node) || home.contains(node) || Memberships.includes(recorded, node);
+        return target.contains(node) || home.contains(node) || Memberships.needs(recorded, node);
     }
 
     /** The target without any stand-in. */

@@ -99,7 +99,8 @@ final class Consensus {
         this.pulse = pulse;
         this.send = send;
         this.executor = new RaftExecutor(pulse, random);
-        this.appender = new Appender(log);
+        this.appender =
+                new Appender(log, node -> group.members().getLearnersList().contains(node));
         this.persistence = new RaftPersistence(log, group.roster(), this::commitIndex, this::commitsOnceStored);
         this.raft = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(store)
@@ -306,7 +307,7 @@ final class Consensus {
         follower.matchIndex(Math.min(follower.matchIndex(), rejected.getCommitIndex()));
         follower.nextIndex(rejected.getCommitIndex() + 1);
         // A follower that lacks even the oldest entry is fetching a snapshot, and needs only heartbeats.
-        if (rejected.getPreviousIndex() > appender.oldestFor(follower.nextIndex())) {
+        if (rejected.getPreviousIndex() > appender.oldestFor(node, follower.nextIndex())) {
             sendWhatIsMissing(node);
         }
     }

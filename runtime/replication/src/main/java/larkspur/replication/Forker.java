@@ -83,10 +83,7 @@ final class Forker {
             if (!sawBirth) {
                 openingLate.put(child, parent);
             }
-            open(
-                    new Group(child, firstAssignment(parent.group(), fork), host.machine.node()),
-                    isFirst ? rows : null,
-                    sawBirth);
+            open(new Group(child, firstAssignment(parent.group(), fork), host), isFirst ? rows : null, sawBirth);
         }
         if (!atFork || siblings.committedIndex(child) > entry.index() || parent.hasCommittedWriteAfter(entry)) {
             committedChildren.add(child);
@@ -133,7 +130,7 @@ final class Forker {
                         Membership members = fork.getMembers();
                         Assignment asBorn =
                                 new Assignment(members.getVotersList(), members.getPlan(), members, false, true);
-                        siblings.open(new Group(child, asBorn, host.machine.node()), false);
+                        siblings.open(new Group(child, asBorn, host), false);
                     });
             siblings.release(child);
         });

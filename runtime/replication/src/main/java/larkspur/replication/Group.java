@@ -9,12 +9,14 @@ final class Group {
     private final String name;
     private final int self;
     private final MembershipLog roster;
+    private final Returns returns;
     private Assignment assignment;
 
-    Group(GroupId id, Assignment assignment, int self) {
+    Group(GroupId id, Assignment assignment, Host host) {
         this.id = id;
         this.name = id.toString();
-        this.self = self;
+        this.self = host.machine.node();
+        this.returns = new Returns(host.log, name);
         this.assignment = assignment;
         this.roster = new MembershipLog(assignment.recorded());
     }
@@ -33,7 +35,7 @@ final class Group {
     boolean isDismissed() {
         return !assignment.names(self)
                 && !Memberships.isLater(roster.committed(), assignment.recorded())
-                && !Memberships.includes(members(), self);
+                && !Memberships.needs(members(), self);
     }
 
     /** False for a stand-in, also once it is about to leave. */
@@ -41,8 +43,14 @@ final class Group {
         return assignment.home().contains(node) || members().getVotersList().contains(node);
     }
 
+    /** Those that quorums are counted in. Until a change has committed, a start may ask only the learner from before it, who must know of a return too. */
     Membership members() {
-        return roster.effective();
+        Membership latest = roster.effective();
+        return latest.hasAway() && !returns.awaits(roster.committed()) ? returns.appliedTo(latest) : latest;
+    }
+
+    Returns returns() {
+        return returns;
     }
 
     GroupId id() {

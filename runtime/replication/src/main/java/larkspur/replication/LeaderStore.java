@@ -222,7 +222,8 @@ final class LeaderStore implements Store {
 
     @Override
     public boolean hasLearner() {
-        return consensus.members().getLearnersCount() > 0 || consensus.members().getPairCount() > 0;
+        Membership members = consensus.members();
+        return members.getLearnersCount() > 0 || members.getPairCount() > 0 || members.hasAway();
     }
 
     @Override

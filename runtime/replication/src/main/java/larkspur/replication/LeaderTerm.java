@@ -260,6 +260,7 @@ final class LeaderTerm {
         Membership now = group.members();
         List<Integer> wanted = group.assignment().target();
         if (now.getLearnersCount() == 0
+                && !now.hasAway()
                 && now.getVotersCount() == wanted.size()
                 && now.getVotersList().containsAll(wanted)
                 && !group.assignment().recordPlan()) {

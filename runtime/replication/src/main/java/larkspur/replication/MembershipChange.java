@@ -19,6 +19,9 @@ import larkspur.replication.v1.Membership;
  * <p>A dead voter leaves no sooner, so that two peers know of every process that passes its gate. If only one did, and lost its disk, a process
  * that had been replaced could pass for the latest. tests/models/membership.pml shows that loss.
  *
+ * <p>A silent voter that keeps its replica is named as away, so that it can {@linkplain Returns return} while the group has no leader. Another
+ * leader may then count it, so no other learner is promoted until a change has struck it out.
+ *
  * <p>The directory's map trails the group, so a target can come at any step toward an earlier one. Only the leader knows the voters, and so it
  * takes no step that {@linkplain Assignment#keepsApart crowds them} on a machine or in a zone. tests/models/placement.pml has these steps.
  *
@@ -46,6 +49,44 @@ record MembershipChange(
         if (assignment.plan() < now.getPlan()) {
             return Optional.empty();
         }
+        return now.hasAway() && !Memberships.lacksAVoter(now)
+                ? afterReturn(now)
+                : towardTarget(now).map(next -> withAbsence(now, next));
+    }
+
+    /** The returned voter stays if it has caught up. Otherwise it is away again once the other two can do without it, since a return holds only for earlier terms. */
+    private Optional<Membership> afterReturn(Membership now) {
+        int returned = now.getAway();
+        List<Integer> learners = now.getLearnersList();
+        Membership next = returned == leader || caughtUp.test(returned)
+                ? of(now.getVotersList(), learners)
+                : of(without(now.getVotersList(), returned), learners.isEmpty() ? List.of(returned) : learners)
+                        .toBuilder()
+                        .setAway(returned)
+                        .build();
+        return Optional.of(next).filter(this::couldCommit);
+    }
+
+    private Membership withAbsence(Membership now, Membership next) {
+        Stream<Integer> absent = now.hasAway()
+                ? Stream.of(now.getAway())
+                : now.getVotersList().stream().filter(node -> !Memberships.includes(next, node));
+        return absent.filter(node -> mayReturn(node, next))
+                .findAny()
+                .map(node -> next.toBuilder().setAway(node).build())
+                .orElse(next);
+    }
+
+    /** Whether the node's place is kept for it, by a stand-in or by itself as a learner, and it would not crowd the voters. */
+    private boolean mayReturn(int node, Membership members) {
+        return assignment.knowsPairsAndAbsences()
+                && members.getVotersCount() == 2
+                && members.getLearnersCount() == 1
+                && useOf(node, members.getVotersList()) == Use.NEXT_VOTER
+                && (members.getLearners(0) == node || !assignment.home().contains(members.getLearners(0)));
+    }
+
+    private Optional<Membership> towardTarget(Membership now) {
         List<Integer> wanted = assignment.target();
         List<Integer> voters = now.getVotersList();
         List<Integer> learners = now.getLearnersList();
@@ -63,6 +104,7 @@ record MembershipChange(
                 .filter(staying -> learners.stream().allMatch(learner -> mayJoin.test(learner, staying)))
                 .flatMap(staying -> withEnoughMembers(staying, learners));
         Stream<Membership> promotions = learners.stream()
+                .filter(node -> !now.hasAway() || now.getAway() == node)
                 .filter(node -> !spare && caughtUp.test(node) && mayJoin.test(node, voters))
                 .map(node -> promote(node, voters));
         Stream<Membership> additions = withNewLearner(voters)
@@ -70,11 +112,13 @@ record MembershipChange(
                         && learners.stream()
                                 .allMatch(learner ->
                                         useOf(next.getLearners(0), voters).compareTo(useOf(learner, voters)) < 0));
-        // It also ends a joint change that a new target has overtaken.
+        // It also ends a joint change that a new target has overtaken, and the absence of a voter whose place has been
+        // given away.
         Stream<Membership> repetition = Stream.of(of(voters, learners))
                 .filter(_ -> now.getPairCount() > 0
                         ? mayLeave(voters).allMatch(now.getPairList()::contains)
-                        : assignment.recordPlan() && assignment.plan() > now.getPlan());
+                        : (assignment.recordPlan() && assignment.plan() > now.getPlan())
+                                || (now.hasAway() && !mayReturn(now.getAway(), now)));
         return Stream.of(removals, promotions, additions, repetition)
                 .flatMap(steps -> steps)
                 .filter(next -> couldCommit(next) && assignment.keepsApart().test(voters, next.getVotersList()))
@@ -85,7 +129,7 @@ record MembershipChange(
         List<Integer> all = with(voters, learner);
         Membership.Builder next = of(all, List.of()).toBuilder();
         mayLeave(all)
-                .filter(_ -> assignment.changesJointly() && voters.size() == 3)
+                .filter(_ -> assignment.knowsPairsAndAbsences() && voters.size() == 3)
                 .findFirst()
                 .ifPresent(leaving -> next.addAllPair(without(voters, leaving)));
         return next.build();

@@ -278,11 +278,14 @@ final class SnapshotFetcher {
             long unfetchedBytes = files.stream()
                     .mapToLong(file -> file.getSize() - fetched.getOrDefault(file, 0L))
                     .sum();
-            long wholeBytes = files.stream().mapToLong(Manifest.File::getSize).sum();
-            long mergeableBytes = files.stream()
-                    .filter(file -> !SealedName.is(file.getName()))
-                    .mapToLong(Manifest.File::getSize)
-                    .sum();
+            long laterBytes = manifest.getUnwrittenBytes();
+            long wholeBytes = laterBytes
+                    + files.stream().mapToLong(Manifest.File::getSize).sum();
+            long mergeableBytes = laterBytes
+                    + files.stream()
+                            .filter(file -> !SealedName.is(file.getName()))
+                            .mapToLong(Manifest.File::getSize)
+                            .sum();
             boolean isNew = !replica.isVoter();
             long headroomBytes = isNew ? host.pressure.headroomBytes() : 0;
             host.snapshotWorker.<Runnable>call(
@@ -303,7 +306,9 @@ final class SnapshotFetcher {
                             Runnable noteFound = () -> found.forEach(file -> fetched.put(file, file.getSize()));
                             // A store also needs room to be merged. A node that is short shuts all its shards.
                             if (isNew
-                                    && host.machine.engine().isShortWith(wantedBytes + headroomBytes, mergeableBytes)) {
+                                    && host.machine
+                                            .engine()
+                                            .isShortWith(wantedBytes + laterBytes + headroomBytes, mergeableBytes)) {
                                 return () -> refuse(wholeBytes, mergeableBytes);
                             }
                             long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);

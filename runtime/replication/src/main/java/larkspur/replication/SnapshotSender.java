@@ -93,7 +93,11 @@ final class SnapshotSender {
             return;
         }
         Rows rows = replica.rows();
-        replica.checkpointer().demand(request.getLeastIndex());
+        replica.checkpointer().demand(Math.max(1, request.getLeastIndex()));
+        if (rows != null && rows.checkpoint().index() == 0) {
+            askForPatience(reader, round);
+            return;
+        }
         if (rows != null && (export == null || (!export.busy && supersedes(round, export.round)))) {
             export = new Export(
                     round, host.machine.random().nextLong(), host.machine.loop().nanoTime());
@@ -120,7 +124,8 @@ final class SnapshotSender {
         Manifest.Builder manifest = Manifest.newBuilder()
                 .setRound(export.round)
                 .setExport(export.id)
-                .setLineage(reader.replica.lineage());
+                .setLineage(reader.replica.lineage())
+                .setUnwrittenBytes(reader.replica.checkpointer().unwrittenBytes());
         Runnable offer = () -> {
             export.manifest = manifest.setTerm(reader.replica.term()).build();
             export.busy = false;

@@ -237,9 +237,9 @@ public final class GroupLog {
         trim(Math.min(index, lastIndex() - MOST_KEPT_ENTRIES));
     }
 
-    /** The size of the entries that it still holds although the checkpoint covers them. */
-    public long checkpointedBytes() {
-        return bytesOf(base.index() + 1, Math.min(checkpointIndex, lastIndex()));
+    /** The size of the entries that it still holds, up to this one. */
+    public long bytesUpTo(long index) {
+        return bytesOf(base.index() + 1, Math.min(index, lastIndex()));
     }
 
     public long checkpointIndex() {

@@ -172,6 +172,12 @@ public final class SharedLog implements AutoCloseable {
         return groups.computeIfAbsent(name, _ -> new GroupLog(this, name));
     }
 
+    /** Unlike {@link #group}, it adds no group that every later segment would have to restate. */
+    public int termOf(String name) {
+        GroupLog group = groups.get(name);
+        return group == null ? 0 : group.term();
+    }
+
     /** The number of the last frame that is durable. Frames count from 1 in each process. */
     public long syncedFrame() {
         return syncedFrame;
