@@ -74,6 +74,11 @@ enum Fault {
     BACKUP_TROUBLE,
     /** Its calls fail at random, also once they have had some or all of their effect. */
     ARCHIVE_FAILS_HALFWAY,
+    /**
+     * C is frozen until it has a stand-in, and thaws once B is frozen. A and C commit. Then C is frozen again, B thaws, and A comes back with an
+     * empty or old disk.
+     */
+    RETURN_AFTER_A_SECOND_DEATH,
     /** Some steps of the {@link Upgrade}. */
     UPGRADE;
 

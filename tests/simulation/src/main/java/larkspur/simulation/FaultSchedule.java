@@ -60,6 +60,7 @@ final class FaultSchedule {
     private final List<Integer> fused = new ArrayList<>();
 
     private boolean raging = true;
+    private boolean isReturnUnderWay;
 
     FaultSchedule(World world) {
         this(world, new LostDisks(world.fleet));
@@ -218,6 +219,7 @@ final class FaultSchedule {
                     }
                 });
             case LAST_COPY_AWAY -> lastCopyAway();
+            case RETURN_AFTER_A_SECOND_DEATH -> returnAfterASecondDeath();
             case TWO_PROCESSES -> twoProcesses();
             case OLD_MAP ->
                 told(fault, node, () -> fleet.setKeptFromNews(node, true), () -> fleet.setKeptFromNews(node, false));
@@ -445,6 +447,45 @@ final class FaultSchedule {
                     network.heal();
                     fleet.startIfDead(away);
                 });
+    }
+
+    /** It outlasts other faults, so it ends by itself. */
+    private @Nullable Runnable returnAfterASecondDeath() {
+        List<Integer> nodes = nodesOfAnyGroup();
+        if (nodes.isEmpty() || isReturnUnderWay) {
+            return null;
+        }
+        isReturnUnderWay = true;
+        int forgetful = nodes.get(0);
+        SimulatedProcess second = cluster.process(nodes.get(1));
+        SimulatedProcess first = cluster.process(nodes.get(2));
+        SimulatedDisk old = cluster.disk(forgetful).backUp();
+        Duration untilReturn = dice.millis(3500, 6000);
+        Duration untilLoss = untilReturn.plus(dice.millis(1500, 5000));
+        Loop.Timer swap = loop.schedule(untilReturn, () -> {
+            story.tell("node " + second.node() + " is frozen, and node " + first.node() + " thaws");
+            second.pause();
+            first.resume();
+        });
+        Loop.Timer blow = loop.schedule(untilLoss, () -> {
+            if (fleet.isInService(forgetful) && lostDisks.take(forgetful)) {
+                story.tell("they change places again, and node " + forgetful + " loses its disk");
+                first.pause();
+                second.resume();
+                cluster.disk(forgetful).restore(dice.chance(0.7) ? old : new SimulatedDisk(dice.random()));
+                fleet.startIfDead(forgetful);
+            }
+        });
+        Runnable end = told(Fault.RETURN_AFTER_A_SECOND_DEATH, first.node(), first::pause, () -> {
+            swap.cancel();
+            blow.cancel();
+            first.resume();
+            second.resume();
+            isReturnUnderWay = false;
+        });
+        lifts.add(end);
+        loop.schedule(untilLoss.plus(dice.millis(500, 4000)), () -> lift(end));
+        return () -> {};
     }
 
     private @Nullable Runnable join(int like) {

@@ -58,7 +58,7 @@ record Plan(
     static Plan of(long seed) {
         Dice dice = new Dice(new SplittableRandom(~seed));
         boolean splits = Extra.NEW_SHARDS.isIn(seed);
-        int nodes = splits ? dice.oneOf(4, 6, 6, 7) : dice.oneOf(3, 3, 3, 4, 5, 6, 7);
+        int nodes = splits || Extra.RETURNS.isIn(seed) ? dice.oneOf(4, 6, 6, 7) : dice.oneOf(3, 3, 3, 4, 5, 6, 7);
         int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3, 4);
         double faultShare = dice.oneOf(0.15, 0.4, 1.0);
         Fault certain = dice.pick(Fault.OF_ANY_SEED);

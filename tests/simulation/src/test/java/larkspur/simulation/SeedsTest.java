@@ -72,6 +72,13 @@ class SeedsTest {
         assertPassed(Run.of(seed));
     }
 
+    /** See {@link Extra#RETURNS} and {@link Extra#LOSS_AT_A_STEP}. */
+    @ParameterizedTest
+    @ValueSource(longs = {4096000000028L, 8192000000000L, 8192000000001L, 8192000000002L, 8192000000003L})
+    void aSeedWithALossInAChangeOfMembersPasses(long seed) {
+        assertPassed(Run.of(seed));
+    }
+
     /** Another JVM has other identity hashes, and another order in its immutable sets and maps. */
     @Test
     void seedsGoExactlyTheSameWayInAnotherJvm() throws IOException {
