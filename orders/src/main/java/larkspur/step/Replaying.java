@@ -231,6 +231,6 @@ record Replaying(OpenStep step) {
     void awaitReversal(@Nullable CallKey reversed, Call next) {
         step.hold = step.hold.failingSince(0);
         step.enter(new Reversing(reversed, next, null, true));
-        ReversalWaits.add(step, 0);
+        ReversalWaits.add(step, Backoff.of(step.subject.key()).nextAttemptAt(0));
     }
 }

@@ -1,6 +1,5 @@
 package larkspur.step;
 
-import larkspur.spi.Backoff;
 import larkspur.spi.Table;
 import larkspur.spi.Timer;
 import larkspur.step.v1.ReversalWait;
@@ -14,11 +13,10 @@ final class ReversalWaits {
 
     private ReversalWaits() {}
 
-    /** It is due at the next attempt of an order that has been failing for so long. */
-    static void add(OpenStep step, long failingMillis) {
+    static void add(OpenStep step, long waitMillis) {
         TIMER.set(
                 step.tx,
-                step.tx.elapsedMillis() + Backoff.of(step.subject.key()).nextAttemptAt(failingMillis) - failingMillis,
+                step.tx.elapsedMillis() + waitMillis,
                 step.subject.key(),
                 ReversalWait.newBuilder()
                         .setReplay(step.replay)

@@ -85,6 +85,28 @@ class HeldUpWaitsTest {
         });
     }
 
+    /** Most of their voids get no turn, since voids are down for everyone. */
+    @Test
+    void renewalsThatWaitForTheirVoidsAreStuckAtTheEndOfTheirBudget() {
+        Shop.run(Shop.small(Duration.ofSeconds(40), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':66}");
+            List<SeenOrder> orders = Stream.generate(
+                            () -> shop.ask(WaitsTest.waiting(shop, "customer-1", "stock", LONG, "cancel"))
+                                    .getOrders(0))
+                    .limit(30)
+                    .toList();
+            shop.idle(1);
+            shop.takeDown(PAYMENT);
+            shop.idle(60 + 40 + 6);
+
+            assertThat(orders.stream().map(shop::read))
+                    .extracting(SeenOrder::getStatus)
+                    .containsOnly("stuck");
+            shop.heal();
+            orders.forEach(order -> shop.intervene("cancel", order));
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"payment, PAYMENT", "stock, WAREHOUSE", "shipping, WAREHOUSE", "confirm, PAYMENT"})
     void aPassThatTheOtherProviderHasNotedOutlastsARestore(String before, Provider down) {
