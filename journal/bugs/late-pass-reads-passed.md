@@ -10,4 +10,18 @@
 
 **Cost.** A pass that races a cancellation gets `wait_closed` a little more often.
 
-**What is left.** A rejection has no note. An early pass that is overtaken by a decline can still read `passed` after a recovery, which `aWaitWhosePassADeclineHasOvertakenReadsClosedAfterARecovery` shows.
+## A rejection
+
+A rejection has no note. So an early pass whose note was stored, but whose answer came after a decline, still read `closed` and then `passed`. The providers have the same calls whichever answer the shard heard first, so the shard must not depend on that.
+
+| Option | Verdict |
+|---|---|
+| A note that names the late passes, as a cancellation has | Until it is stored, the wait could be shown neither way. It needs the same delay, and one more call |
+| Reject at once, and leave the pass pending | A final order would have a running wait, and could still be amended. Both checkers forbid that, as the manual does |
+| **The pass goes first** | Chosen. From cluster version 7, the news of a rejection is deferred while a pass awaits its note |
+
+A wait for a card times out only after that note too. A check that finds the goods sold out lets such an order go on, and its reservation decides.
+
+**Cost.** A rejection that crosses a pass shows up to a second later. If no provider takes the note, the order reads `delayed`, and `stuck` after the retry budget. Its replay then rejects it. A shopper's wait for a card stays open meanwhile.
+
+**Tests.** `WrongAfterARestoreTest.aPassThatARejectionHasCrossedReadsTheSameAfterARecovery` and `suchAnOrderIsStuckIfNoProviderTakesTheNoteAndItsReplayRejectsIt`. The first replaces an expected failure that required `closed` both times. It requires the same state both times, which is now `passed`.

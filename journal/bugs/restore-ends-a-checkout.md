@@ -18,6 +18,13 @@ And a parked order can be replayed and time out without any call, so it stays in
 Counting the cards that the keys name was proposed. It would count one token that was given twice as one try, and so revive a rejected order. The test is `aChallengeThatWasGivenUpInAnOutageCostsNoTry`.
 
 **What is left.** The rule compares times of day. It takes the later of the nodes' and payment's, so one wrong clock does no harm. If most clocks go back between a wait's opening and a recovery, by more than the time since its timeout, a rejected order comes back as stuck. It is not charged unless its shopper gives another card.
-An order whose wait the lost history had opened again is rejected at the end of the copy's wait.
+
+**A wait that the copy lacks.** An order whose wait the lost history had opened again was rejected at the end of the copy's wait. The key of a card that a shopper gives now says when that was, and the next wait can't have opened sooner. Nor can the first have opened before the passes that let the order go to payment.
+The shopper still loses the time that the provider took to fail the card. The test is `aShopperKeepsTheTimeOfAWaitThatTheCopyLacks`.
+
+**A copy that lacks the order.** Its basket is gone, so it must end. One history has it waiting, and another has it rejected at its timeout, with the same calls. A final status must not change, so it is rejected. No record would let it go on, since no provider is given its address before the booking.
+
+**A second recovery.** Take a copy with the waiting order, and providers that show a later recovery. If that one began from the same copy, it parked the order. If it began from an older copy, it rejected the order. The calls and the fences are the same, so this recovery must reject it.
+A record would tell them apart: a note before each rejection that has tries left, by a timeout or by a recovery. It would also make the clocks needless. It is not built. Every abandoned checkout would wait for a call, a recovery would have to hold back each lost order that was declined, and the adapters and both checkers would meet a new kind of note.
 
 **Tests.** In `WrongAfterARestoreTest`: `anOrderWhoseShopperHasATryAndTimeLeftIsNotRejected`, `itsReplayAsksTheShopperForAnotherCard`, and two that require a rejection to stand. `CheckoutTest.aCardThatARestoreLeavesUntriedIsRefusedAndCostsNoTry` replaces a test that demanded the rejection.

@@ -19,6 +19,8 @@ import larkspur.spi.v1.Verdict;
 public final class CardKeys {
     private static final String CARD = "-card";
     private static final Pattern NAME = Pattern.compile(CARD + "([0-9]+)");
+    private static final String GIVEN = "-given";
+    private static final Pattern TIME = Pattern.compile(GIVEN + "([0-9]{1,18})");
     private static final Pattern TIMELINE = Pattern.compile("-t([0-9]{1,18})-");
     private static final Pattern TRIES = Pattern.compile("-try([0-9]{1,18})$");
 
@@ -33,6 +35,17 @@ public final class CardKeys {
     public static CallKey naming(CallKey authorization, String token) {
         String rest = NAME.matcher(authorization.series()).replaceFirst("");
         return new CallKey(CARD + nameOf(token) + rest, authorization.tries(), "");
+    }
+
+    /** The same key, with the time at which a shopper gave its card. Any wait that its failure opens begins later than that. */
+    public static CallKey givenAt(CallKey authorization, long millis) {
+        String rest = TIME.matcher(authorization.series()).replaceFirst("");
+        return new CallKey(GIVEN + millis + rest, authorization.tries(), "");
+    }
+
+    /** That time, or 0 if the key has none. */
+    public static long timeIn(Verdict authorization) {
+        return Long.parseLong(groupIn(TIME, authorization.getKey(), "0"));
     }
 
     public static String nameOf(String token) {

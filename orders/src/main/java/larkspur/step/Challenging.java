@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import larkspur.events.CallRequest;
+import larkspur.events.CardKeys;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
@@ -108,7 +109,8 @@ record Challenging(StepWork work, OpenStep step) {
             return;
         }
 
-        Call call = Replaying.namingItsCard(withCard(next, token)).inReplay(step.replay);
+        Call dated = withCard(next, token).withKey(CardKeys.givenAt(next.key(), step.tx.wallMillis()));
+        Call call = Replaying.namingItsCard(dated).inReplay(step.replay);
         if (step.phase() instanceof Reversing reversing) {
             work.replaying().awaitReversal(reversing.made(), call);
             if (reversing.refused() != null) {

@@ -49,7 +49,7 @@ public final class OrderViews {
             view.addAllShipments(state.shipments);
         }
         if (state.hasWaitList()) {
-            view.addAllWaits(WaitLists.shown(state.waits));
+            view.addAllWaits(WaitLists.shown(state.waits)).addAllLostPasses(state.waits.getLostPassesList());
             if (state.waits.hasAmendment()) {
                 view.setAmendment(state.waits.getAmendment());
             }

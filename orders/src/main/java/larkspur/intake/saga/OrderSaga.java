@@ -109,7 +109,10 @@ public final class OrderSaga {
 
     private final Reactions reactions = new Reactions();
 
+    private final Supplier<Duration> retryBudget;
+
     public OrderSaga(Supplier<Duration> retryBudget, StockChecks checks) {
+        this.retryBudget = retryBudget;
         reactions.on(StockChecked.class, checks::checked);
         on(
                 PaymentAuthorized.class,
@@ -121,14 +124,19 @@ public final class OrderSaga {
         reactions.on(PaymentCaptured.class, (work, _) -> captured(work));
         onInsisted(DispatchAnswered.class, Step.SHIPPING, Dispatches::answered);
 
-        on(PaymentDeclined.class, PaymentWaits::declined);
-        on(ShopperNeeded.class, PaymentWaits::shopperNeeded);
-        on(OutOfStock.class, (order, lacking) -> {
+        onRejection(PaymentDeclined.class, PaymentWaits::declined);
+        reactions.on(ShopperNeeded.class, (work, needed) -> {
+            StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+            if (!(PaymentWaits.awaitsLastAnswer(order) && putsOffRejection(work, order))) {
+                PaymentWaits.shopperNeeded(order, needed);
+            }
+        });
+        onRejection(OutOfStock.class, (order, lacking) -> {
             StockChecks.noteShortLines(order, lacking.shortLines());
             checks.noteOutOfStock(order);
             advance(order, new Fact.OutOfStock());
         });
-        on(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
+        onRejection(Undeliverable.class, (order, _) -> advance(order, new Fact.Undeliverable()));
         onFresh(HoldReleased.class, (order, release) -> {
             Cards.tried(order, release.card());
             advance(order, release.foundNone() ? new Fact.NothingHeld() : new Fact.HoldReleased());
@@ -239,6 +247,19 @@ public final class OrderSaga {
 
     private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
         reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
+    }
+
+    private <E extends OrderEvent> void onRejection(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        reactions.on(type, (work, event) -> {
+            StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+            if (!putsOffRejection(work, order)) {
+                handler.accept(order, event);
+            }
+        });
+    }
+
+    private boolean putsOffRejection(OrderWork work, StoredOrder order) {
+        return Rejections.putOff(work, order, retryBudget.get().toMillis());
     }
 
     /** For the answer to a call that a step makes until it has one. */

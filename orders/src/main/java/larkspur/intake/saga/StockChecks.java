@@ -21,6 +21,7 @@ import larkspur.intake.storefront.PageRoom;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.AwaitedCheck;
 import larkspur.intake.waits.Amendments;
+import larkspur.intake.waits.Passes;
 import larkspur.platform.Feature;
 import larkspur.spi.Timer;
 import larkspur.spi.Transaction;
@@ -69,11 +70,11 @@ public final class StockChecks {
         }
     }
 
-    /** An answer that comes after the order has gone on is ignored, since its reservation decides. */
+    /** An answer that comes after the order has gone on is ignored, since its reservation decides. So it does for an order that can't be rejected yet. */
     void checked(OrderWork work, StockChecked answer) {
         takeToken(work.tx(), work.order()).ifPresent(token -> {
             StoredOrder order = StoredOrder.get(work.tx(), work.subject());
-            if (answer.inStock()) {
+            if (answer.inStock() || Passes.holdUpRejection(order)) {
                 passToPayment(order, token);
             } else {
                 noteOutOfStock(order);

@@ -101,8 +101,9 @@ public final class Passes {
             return Refusals.of(request.getName().equals(Gates.SHORTAGE) ? Refusal.NO_SHORTAGE : Refusal.NO_SUCH_WAIT);
         }
         // An order that a restore has brought back without its basket has lost its waits too.
-        boolean passed =
-                wait.map(found -> found.getState() == Wait.State.PASSED).orElse(order.getStatus() == Status.CONFIRMED);
+        boolean passed = wait.map(found -> found.getState() == Wait.State.PASSED)
+                .orElse(order.getStatus() == Status.CONFIRMED
+                        || order.getLostPassesList().contains(request.getName()));
         if (!passed) {
             return Refusals.of(Refusal.WAIT_CLOSED);
         }
@@ -133,7 +134,8 @@ public final class Passes {
     static void askForNote(StoredOrder order, int place, Step step, boolean needsBothFences) {
         OrderState state = order.state();
         Wait wait = state.waits.getWaits(place);
-        Pass.Builder noted = wait.getEnd().toBuilder().clearNote();
+        Pass.Builder noted =
+                wait.getEnd().toBuilder().clearNote().setWait(wait.getTerms().getName());
         Amendments.pendingAt(state, place).map(ErasedParts::removedFrom).ifPresent(noted::setAmendment);
         ByteString memo = noted.build().toByteString();
         Notes.ask(
@@ -167,6 +169,18 @@ public final class Passes {
                 .filter(place -> waits.get(place).getAwaitsNote())
                 .map(place -> 1 << place)
                 .sum();
+    }
+
+    /**
+     * Whether the order may not be rejected yet. A recovery passes each wait that has a note, and a rejection has none that could say that it
+     * came first. So a pass that has been accepted goes first.
+     */
+    public static boolean holdUpRejection(StoredOrder order) {
+        OrderState state = order.state();
+        return state.hasWaits()
+                && state.isUndecided()
+                && state.waits.getWaitsList().stream().anyMatch(Wait::getAwaitsNote)
+                && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion());
     }
 
     /** The notes of a pass and of a cancellation don't show which was answered first, so the cancellation wins once it has been accepted. */

@@ -75,6 +75,12 @@ public final class PaymentWaits {
         }
     }
 
+    /** Whether the order is rejected if its challenge turns out to be still open. */
+    public static boolean awaitsLastAnswer(StoredOrder order) {
+        PaymentWait payment = order.state().waits.getPayment();
+        return payment.getAsking() && payment.getAskedAtEnd();
+    }
+
     public static void declined(StoredOrder order, PaymentDeclined decline) {
         Cards.tried(order);
         Checkout checkout = isAtPayment(order.state()) ? checkoutOf(order) : null;
@@ -170,17 +176,21 @@ public final class PaymentWaits {
     }
 
     /** The next moment at which {@link #onTime} has work, or 0. */
-    static long dueMillis(OrderState order) {
-        PaymentWait payment = order.waits.getPayment();
-        if (!order.awaitsShopper() || !order.isUndecided() || payment.getAsking()) {
+    static long dueMillis(StoredOrder order) {
+        OrderState state = order.state();
+        PaymentWait payment = state.waits.getPayment();
+        if (!state.awaitsShopper() || !state.isUndecided() || payment.getAsking()) {
             return 0;
         }
         long end = payment.getWait().getDueMillis();
-        return needs(order, Wait.Need.ACTION) ? Math.min(payment.getPollMillis(), end) : end;
+        if (needs(state, Wait.Need.ACTION)) {
+            return Math.min(payment.getPollMillis(), end);
+        }
+        return Passes.holdUpRejection(order) ? 0 : end;
     }
 
     static void onTime(StoredOrder order) {
-        long due = dueMillis(order.state());
+        long due = dueMillis(order);
         if (due == 0 || due > order.tx().elapsedMillis()) {
             return;
         }

@@ -3,10 +3,12 @@ package larkspur.intake.waits;
 import java.util.List;
 import larkspur.events.CardKeys;
 import larkspur.events.v1.Checkout;
+import larkspur.events.v1.Step;
 import larkspur.intake.orders.OrderState;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.recovery.Ledger;
 import larkspur.intake.v1.PaymentWait;
+import larkspur.intake.v1.Wait;
 import larkspur.platform.Feature;
 import larkspur.spi.RecoveryRow;
 import larkspur.spi.v1.StoredRecovery;
@@ -39,9 +41,18 @@ public final class RecoveredCheckouts {
         }
         // A wait that the lost history has opened ends later than the copy's.
         long earliestEnd = Math.max(
-                order.acceptedAt() + checkout.getTimeoutMillis(),
+                earliestOpening(order, ledger) + checkout.getTimeoutMillis(),
                 state.waits.getPayment().getWait().getUntil());
         return Math.max(order.tx().wallMillis(), order.providerMillis()) + CLOCK_ERROR_MILLIS < earliestEnd;
+    }
+
+    /** A wait for a card opens after the order's acceptance, the passes that let it go to payment, and its latest card. */
+    private static long earliestOpening(StoredOrder order, Ledger ledger) {
+        long cardAt = ledger.latestAuthorization().map(CardKeys::timeIn).orElse(0L);
+        return order.state().waits.getWaitsList().stream()
+                .filter(wait -> wait.getTerms().getBefore() == Step.PAYMENT && wait.getState() == Wait.State.PASSED)
+                .mapToLong(wait -> wait.getEnd().getAt())
+                .reduce(Math.max(order.acceptedAt(), cardAt), Math::max);
     }
 
     /** The replay asks the shopper for a card, so one that the provider has not seen is dropped, and costs no try. */

@@ -1,6 +1,7 @@
 package larkspur.intake.waits;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public final class RecoveredWaits {
                 wait -> wait.getState() == Wait.State.CLOSED,
                 wait -> wait.setState(Wait.State.AHEAD).clearEnd());
         RecoveredAmendments.take(order, ledger);
+        if (!order.state().hasWaits()) {
+            keepNames(order, ledger);
+        }
         ledger.made(Effect.RESERVATION)
                 .filter(verdict -> tellsWhatItHolds(order, verdict))
                 .ifPresent(verdict -> Shortages.reserved(order, isPartial(verdict) ? verdict.getCode() : ""));
@@ -42,6 +46,7 @@ public final class RecoveredWaits {
             if (note.isPresent() && wait.getState() != Wait.State.PASSED) {
                 Pass noted = Bytes.decode(Pass.parser(), note.get().getMemo()).toBuilder()
                         .clearAmendment()
+                        .clearWait()
                         .build();
                 // The memo lacks the caller's words, which the copy has if it knew of this very pass.
                 Pass pass = wait.getEnd().getAt() == noted.getAt() ? wait.getEnd() : noted;
@@ -62,6 +67,16 @@ public final class RecoveredWaits {
             passUnnoted(order, _ -> true);
         }
         RecoveredAmendments.takeUnnoted(order, ledger, mayLackAmendment || ledger.showsUnknownAmendment(order.state()));
+    }
+
+    /** So that the repeat of a pass gets its first answer, though the waits have been lost with the basket. */
+    private static void keepNames(StoredOrder order, Ledger ledger) {
+        List<String> names = ledger.notes(Decision.PASSED).stream()
+                .map(note -> Bytes.decode(Pass.parser(), note.getMemo()).getWait())
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .toList();
+        Waits.changeList(order, list -> list.clearLostPasses().addAllLostPasses(names));
     }
 
     /** An adapter that was restored may have lost the note of a wait that the order has left. */

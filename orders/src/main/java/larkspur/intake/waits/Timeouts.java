@@ -150,7 +150,7 @@ public final class Timeouts {
         LongStream timeouts = state.waits.getWaitsList().stream()
                 .filter(wait -> state.isUndecided() && isRunning(wait))
                 .mapToLong(Wait::getDueMillis);
-        long next = LongStream.concat(timeouts, LongStream.of(renewal, PaymentWaits.dueMillis(state)))
+        long next = LongStream.concat(timeouts, LongStream.of(renewal, PaymentWaits.dueMillis(order)))
                 .filter(due -> due != 0)
                 .min()
                 .orElse(0);

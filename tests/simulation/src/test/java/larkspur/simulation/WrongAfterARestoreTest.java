@@ -7,15 +7,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What an order shows after a restore agrees with what had happened to it. */
@@ -90,29 +89,114 @@ class WrongAfterARestoreTest {
         assertThat(states).containsExactly("closed", "closed");
     }
 
-    @Test
-    @ExpectedToFail(value = "A rejection has no note that could name the pass", withExceptions = KnownFailure.class)
-    void aWaitWhosePassADeclineHasOvertakenReadsClosedAfterARecovery() {
-        String state = Shop.outcome(SMALL, Plant.NONE, shop -> {
-            shop.fail("refuse authorize");
-            Exchange.Builder request = WaitsTest.waiting(shop, "customer-2", "confirm", Duration.ofDays(30), "cancel");
-            request.getPlaceBuilder().setPaymentToken("tok_decline");
-            SeenOrder order = shop.ask(request).getOrders(0);
+    @ParameterizedTest
+    @ValueSource(strings = {"declined", "out of time", "out of stock"})
+    void aPassThatARejectionHasCrossedReadsTheSameAfterARecovery(String rejection) {
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            SeenOrder order = placeToBeRejected(shop, rejection);
             Backups.Copy beforeThePass = shop.world.backups.take();
             shop.awaitNodes();
+            // The providers keep the pass's note, but the node hears of the rejection first.
             shop.fail("lose_reply void", "lose_reply unbook", "refuse lookup");
             shop.world.clients.shop(Clients.passing(order, "gate"), _ -> {});
-            shop.idle(4);
+            shop.idle(20);
             shop.heal();
-            shop.awaitRest();
-            assertThat(WaitsTest.pass(shop, order).getProblem()).isEqualTo("wait_closed");
+            shop.idle(70);
+            SeenOrder ended = shop.read(order);
+            assertThat(ended.getStatus()).isEqualTo("rejected");
 
             shop.restore(beforeThePass);
             shop.awaitRest();
-            return WaitsTest.state(shop.read(order));
-        });
 
-        KnownFailure.of(() -> assertThat(state).isEqualTo("closed"));
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, WaitsTest::state)
+                    .containsExactly("rejected", WaitsTest.state(ended));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"declined", "out of stock"})
+    void suchAnOrderIsStuckIfNoProviderTakesTheNoteAndItsReplayRejectsIt(String rejection) {
+        Shop.run(Shop.small(Duration.ofSeconds(30), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            SeenOrder order = placeToBeRejected(shop, rejection);
+            shop.fail("refuse void", "refuse unbook");
+            shop.world.clients.shop(Clients.passing(order, "gate"), _ -> {});
+            for (int look = 0; look < 12; look++) {
+                shop.idle(5);
+                shop.read(order);
+            }
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.heal();
+            shop.idle(70);
+
+            shop.intervene("replay", order);
+            shop.awaitRest();
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold, WaitsTest::state)
+                    .containsExactly("rejected", "none", "passed");
+        });
+    }
+
+    /** It waits before its confirmation, and is rejected once the providers answer, or 15 s from now. */
+    private static SeenOrder placeToBeRejected(Shop shop, String rejection) {
+        Exchange.Builder request = WaitsTest.waiting(shop, "customer-2", "confirm", Duration.ofDays(30), "cancel");
+        switch (rejection) {
+            case "declined" -> {
+                shop.fail("refuse authorize");
+                request.getPlaceBuilder().setPaymentToken("tok_decline");
+            }
+            case "out of time" ->
+                request.getPlaceBuilder()
+                        .setPaymentToken("tok_decline")
+                        .getCheckoutBuilder()
+                        .setTries(2)
+                        .setTimeoutMillis(15_000);
+            default -> {
+                shop.fail("refuse reserve");
+                RestoreTest.doom(shop, request, RestoreTest.Ending.OUT_OF_STOCK);
+            }
+        }
+        return shop.ask(request).getOrders(0);
+    }
+
+    /** The wait that the lost history has opened began after the card that it was given. */
+    @ParameterizedTest
+    @CsvSource({"10, stuck", "100, rejected"})
+    void aShopperKeepsTheTimeOfAWaitThatTheCopyLacks(int secondsToTheRestore, String status) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_decline", 3, Duration.ofSeconds(90));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(60);
+            shop.decide(Checkouts.givingCard(order, "a", "tok_decline_again"));
+            shop.idle(secondsToTheRestore);
+            shop.world.recoveries.leaveParked();
+
+            shop.restore(copy);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo(status);
+            shop.intervene("cancel", order);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"gate, 202", "second, 409"})
+    void theRepeatOfAPassGetsItsFirstAnswerThoughTheOrdersWaitsAreLost(String name, int status) {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            Backups.Copy empty = shop.world.backups.take();
+            Exchange.Builder placing = WaitsTest.waiting(shop, "customer-1", "stock", Duration.ofHours(1), "cancel");
+            Contents.Builder contents = placing.getPlaceBuilder().getContentsBuilder();
+            contents.addWaits(contents.getWaits(0).toBuilder().setName("second"));
+            SeenOrder order = shop.ask(placing).getOrders(0);
+            assertThat(WaitsTest.pass(shop, order).getHttpStatus()).isEqualTo(202);
+
+            shop.restore(empty);
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+            assertThat(shop.decide(Clients.passing(order, name)).getHttpStatus())
+                    .isEqualTo(status);
+        });
     }
 
     /** The order may go on waiting, or be parked until an operator replays it. */
