@@ -102,7 +102,7 @@ public final class StoreWorker {
     }
 
     /** Stops waiting for a store that may hang for good. Its work counts as failed, though it may still take effect there. */
-    void leaveStore() {
+    public void leaveStore() {
         threads = threads.fresh();
         open.values().forEach(loop::execute);
         open.clear();

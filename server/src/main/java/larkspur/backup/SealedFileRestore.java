@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.RemountWatch;
 import larkspur.archive.StoreAddress;
 import larkspur.archive.StoreWorker;
 import larkspur.backup.v1.BaseManifest;
@@ -48,6 +49,10 @@ public final class SealedFileRestore {
     /** The files that are under way or resting. */
     private final Set<String> taken = new HashSet<>();
 
+    /** Work that was given up on a store that hung may still end, beside the next try of its file. */
+    private final Set<String> arriving = ConcurrentHashMap.newKeySet();
+
+    private Optional<StoreAddress> store = Optional.empty();
     private int underWay;
     private boolean restoring;
 
@@ -57,7 +62,14 @@ public final class SealedFileRestore {
         this.setup = setup;
         this.secret = secret;
         this.worker = new StoreWorker(loop, setup.segments().fresh(), "Old orders are not coming back from the backup");
+        worker.expectPromptAnswers(
+                () -> store, new RemountWatch(loop, setup.segments(), setup.open(), this::startOver));
         loop.execute(this::poll);
+    }
+
+    private void startOver() {
+        sources.clear();
+        worker.leaveStore();
     }
 
     /** Says where a backup is, and how to read it, to nodes with this secret and nobody else. */
@@ -114,13 +126,25 @@ public final class SealedFileRestore {
         }
         underWay++;
         taken.add(file.name());
-        worker.attempt(() -> absent.deliver(file.name(), read(file)), done -> {
+        store = addressIn(file.source());
+        worker.attempt(() -> deliver(file.name(), read(file)), done -> {
             loop.schedule(done ? Duration.ZERO : FILE_REST, () -> taken.remove(file.name()));
             loop.schedule(done ? Duration.ZERO : PLACE_REST, () -> {
                 underWay--;
                 fetchMore();
             });
         });
+    }
+
+    private void deliver(String name, byte[] bytes) throws IOException {
+        if (!arriving.add(name)) {
+            throw new IOException("an earlier try is still writing " + name);
+        }
+        try {
+            absent.deliver(name, bytes);
+        } finally {
+            arriving.remove(name);
+        }
     }
 
     private byte[] read(Wanted file) throws IOException {
@@ -132,10 +156,23 @@ public final class SealedFileRestore {
         return bytes.toByteArray();
     }
 
-    private BackupFiles open(ByteString sealed) throws IOException {
-        EarlySource source = EarlySource.parseFrom(secret.open(SealedFileRestore::sealOf, sealed.toByteArray())
+    /** Empty if the source can't be read, which its fetch then reports. */
+    private Optional<StoreAddress> addressIn(ByteString sealed) {
+        try {
+            return Optional.of(Places.addressOf(sourceIn(sealed).getPlace()));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private EarlySource sourceIn(ByteString sealed) throws IOException {
+        return EarlySource.parseFrom(secret.open(SealedFileRestore::sealOf, sealed.toByteArray())
                 .orElseThrow(() -> new IOException(
                         "the restore was made with another --cluster-secret. Give that as --old-cluster-secret")));
+    }
+
+    private BackupFiles open(ByteString sealed) throws IOException {
+        EarlySource source = sourceIn(sealed);
         return sources.computeIfAbsent(
                 sealed,
                 _ -> new BackupFiles(

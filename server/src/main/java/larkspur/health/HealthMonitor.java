@@ -53,6 +53,7 @@ public final class HealthMonitor {
     private final LatencyHistory history;
     private final List<Check> checks = new ArrayList<>();
     private final Map<GroupId, Judged> groups = new LinkedHashMap<>();
+    private final HandOverFindings ownFindings = new HandOverFindings(HAND_OVER);
     private @Nullable NodeHealth latest;
     private long latestNanos;
 
@@ -139,7 +140,9 @@ public final class HealthMonitor {
                 .putAllMeasures(findings.measures())
                 .setKnownNodes(nodes)
                 .setKnownShards(cluster.shards());
-        findings.found().forEach(finding -> health.addFindings(finding.addNodes(cluster.self())));
+        ownFindings
+                .toReport(findings.found(), loop.nanoTime())
+                .forEach(finding -> health.addFindings(finding.toBuilder().addNodes(cluster.self())));
         groups.values().forEach(judged -> health.addGroups(judged.health));
         latest = health.build();
         latestNanos = loop.nanoTime();

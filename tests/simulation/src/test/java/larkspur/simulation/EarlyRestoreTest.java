@@ -65,6 +65,21 @@ class EarlyRestoreTest {
     }
 
     @Test
+    void filesComeFromAStoreThatIsMountedInPlaceOfAHungOne() {
+        run(shop -> {
+            List<Exchange> old = placeAndSeal(shop);
+            restoreWithoutFiles(shop);
+            shop.world.backupStore.setTrouble(Trouble.HANGING);
+            shop.idle(30);
+            shop.world.backupStore.remount();
+
+            giveFilesBack(shop);
+
+            assertWhole(shop, old);
+        });
+    }
+
+    @Test
     void theKeyOfALostOrderMakesNoSecondOneBeforeItCanBeLookedUp() {
         run(shop -> {
             placeAndSeal(shop);
