@@ -12,4 +12,4 @@
 
 **Cost.** The mark needs cluster version 7. A card that a recovery brings back keeps 32 bits of its token's hash until the order is erased.
 
-**What is left.** If a shopper gives the same token twice, and a restore loses the second request, its repeat gets 409.
+**The same card twice.** A later tester had a shopper give one token twice, and a restore lose the second request. Its repeat got 409 though the card was charged, since the first card hid the second. A recovery now counts a card again whenever it was tried after a failure. The script is `charged_card_is_refused_after_a_restore.py` in `experiments/finds/0.7.0/stripe`, and the test is `CheckoutTest.aCardThatWasGivenTwiceIsNotRefusedOnceARestoreHasLostTheSecondRequest`.

@@ -123,7 +123,7 @@ final class RecoveredOrder {
                     .withMayRenew(false);
         });
 
-        Cards.recover(order, ledger.calls());
+        Cards.recover(order, ledger.cardsTried());
         RecoveredCheckouts.reset(order);
         if (!stored.isFinal()) {
             RecoveredWaits.takePasses(order, ledger);

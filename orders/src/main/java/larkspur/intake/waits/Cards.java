@@ -1,5 +1,6 @@
 package larkspur.intake.waits;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,7 +13,6 @@ import larkspur.intake.v1.PaymentWait;
 import larkspur.intake.v1.PaymentWait.Card;
 import larkspur.intake.v1.Status;
 import larkspur.platform.Feature;
-import larkspur.spi.v1.Verdict;
 
 /** The cards that a shopper has given in place of declined ones. Each records whether it was tried, so its request has one answer for good. */
 public final class Cards {
@@ -94,11 +94,12 @@ public final class Cards {
     }
 
     /** Takes the provider's word for which cards it has tried. */
-    public static void recover(StoredOrder order, List<Verdict> calls) {
-        for (String name : CardKeys.namesIn(
-                calls.stream().filter(call -> !call.getResult().isEmpty()).toList())) {
-            List<Card> cards = order.state().waits.getPayment().getCardsList();
-            if (cards.stream().anyMatch(card -> nameOf(card).equals(name))) {
+    public static void recover(StoredOrder order, List<String> triedNames) {
+        List<String> known = new ArrayList<>(order.state().waits.getPayment().getCardsList().stream()
+                .map(Cards::nameOf)
+                .toList());
+        for (String name : triedNames) {
+            if (known.remove(name)) {
                 tried(order, name);
             } else if (!order.state().isFinal()
                     && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion())) {

@@ -416,6 +416,22 @@ class CheckoutTest {
         });
     }
 
+    @Test
+    void aCardThatWasGivenTwiceIsNotRefusedOnceARestoreHasLostTheSecondRequest() {
+        Shop.run(shop -> {
+            SeenOrder order = checkOut(shop, "tok_decline", 4, Duration.ofMinutes(15));
+            shop.decide(givingCard(order, "a", "tok_decline_2"));
+            Backups.Copy copy = shop.world.backups.take();
+            shop.decide(givingCard(order, "b", "tok_decline_2"));
+
+            restoreWithoutAReplay(shop, copy);
+
+            assertThat(shop.decide(givingCard(order, "b", "tok_decline_2")).getHttpStatus())
+                    .isEqualTo(202);
+            shop.intervene("cancel", order);
+        });
+    }
+
     private static void restoreWithoutAReplay(Shop shop, Backups.Copy copy) {
         shop.world.recoveries.leaveParked();
         shop.restore(copy);
