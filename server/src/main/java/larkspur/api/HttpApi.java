@@ -28,6 +28,7 @@ import larkspur.platform.Feature;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.RequestQueue;
+import larkspur.platform.RequestQueue.Purpose;
 import larkspur.tracing.Tracing;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
@@ -107,9 +108,11 @@ public final class HttpApi implements HttpHandler {
         SettingsEndpoints settings = new SettingsEndpoints(cluster);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
+        Route read = get("/v1/customers/{customer}/orders/{id}", KEY_OR_TOKEN, orders::read, "after_version", "wait");
+        Route place = post("/v1/customers/{customer}/orders", STOREFRONT, orders::place);
         List<Route> routes = new ArrayList<>(List.of(
-                get("/v1/customers/{customer}/orders/{id}", KEY_OR_TOKEN, orders::read, "after_version", "wait"),
-                post("/v1/customers/{customer}/orders", STOREFRONT, orders::place),
+                read,
+                place,
                 get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post("/v1/customers/{customer}/orders/{id}/cancel", EITHER_KEY, orders::cancel),
@@ -173,9 +176,11 @@ public final class HttpApi implements HttpHandler {
         }
         this.router = new Router(routes);
         RequestQueue queue = cluster.queue();
+        Map<Route, Purpose> purposes = Map.of(read, Purpose.READS, place, Purpose.ORDERS);
         for (Route route : routes) {
-            lanesOfKeys.put(route, queue.newLane(1, PATIENCE_IN_QUEUE));
-            lanesOfTokens.put(route, queue.newLane(1, PATIENCE_IN_QUEUE));
+            Purpose purpose = purposes.getOrDefault(route, Purpose.OTHER);
+            lanesOfKeys.put(route, queue.newLane(purpose, 1, PATIENCE_IN_QUEUE));
+            lanesOfTokens.put(route, queue.newLane(purpose, 1, PATIENCE_IN_QUEUE));
         }
     }
 

@@ -43,6 +43,14 @@ public final class RequestQueue {
     /** A crowd has gone if nothing was refused for this long. */
     private static final long PEACE_NANOS = 3_000_000_000L;
 
+    /** What a lane's requests are for. It does not change how they are served, only what {@link #readLagNanos} reports. */
+    public enum Purpose {
+        ORDERS,
+        /** Reads of one order. */
+        READS,
+        OTHER
+    }
+
     /** A request that has been read, and of which nothing has been done. Exactly one of its last two methods is called, once. */
     public interface Request {
         /** A number for whoever it is for. It is asked once, before the request waits or is refused. */
@@ -79,6 +87,8 @@ public final class RequestQueue {
     private boolean sliceIsDue;
     private long virtualNanos;
     private long lagNanos;
+    private long reads;
+    private long readingNanos;
 
     public RequestQueue(Loop loop, MemoryBudget budget) {
         this.loop = loop;
@@ -93,7 +103,34 @@ public final class RequestQueue {
      * @param patience how long its requests may wait
      */
     public Lane newLane(int weight, Duration patience) {
-        return new Lane(weight, patience.toNanos());
+        return newLane(Purpose.OTHER, weight, patience);
+    }
+
+    public Lane newLane(Purpose purpose, int weight, Duration patience) {
+        return new Lane(purpose, weight, patience.toNanos());
+    }
+
+    /** How long the oldest ordinary read has waited. It is zero if anything but an order has waited longer, since that is then in excess. */
+    public long readLagNanos() {
+        Line oldest = null;
+        for (Line line : waitingLines) {
+            if (line.purpose != Purpose.ORDERS && (oldest == null || line.oldestNanos() - oldest.oldestNanos() < 0)) {
+                oldest = line;
+            }
+        }
+        return oldest != null && oldest.purpose == Purpose.READS && !oldest.isHeavy
+                ? loop.recentNanos() - oldest.oldestNanos()
+                : 0;
+    }
+
+    /** A running total of the reads that have come. */
+    public long reads() {
+        return reads;
+    }
+
+    /** A running total of the time spent on reads that had to wait. */
+    public long readingNanos() {
+        return readingNanos;
     }
 
     /**
@@ -158,9 +195,9 @@ public final class RequestQueue {
         private final Line ordinary;
         private final Line heavy;
 
-        private Lane(int weight, long patienceNanos) {
-            ordinary = new Line(weight, patienceNanos, false);
-            heavy = new Line(1, patienceNanos, true);
+        private Lane(Purpose purpose, int weight, long patienceNanos) {
+            ordinary = new Line(purpose, weight, patienceNanos, false);
+            heavy = new Line(purpose, 1, patienceNanos, true);
         }
 
         /** Whether it is refusing requests in numbers. */
@@ -170,6 +207,7 @@ public final class RequestQueue {
 
         /** Serves or refuses the request, now or later. */
         public void submit(Request request) {
+            reads += ordinary.purpose == Purpose.READS ? 1 : 0;
             if (servesAtOnce(request)) {
                 return;
             }
@@ -191,14 +229,16 @@ public final class RequestQueue {
         private final int weight;
         private final long patienceNanos;
         private final boolean isHeavy;
+        private final Purpose purpose;
         private long usualNanos;
         private double refusedShare;
         private long refusedNanos = loop.nanoTime() - PEACE_NANOS;
 
-        Line(int weight, long patienceNanos, boolean isHeavy) {
+        Line(Purpose purpose, int weight, long patienceNanos, boolean isHeavy) {
             this.weight = weight;
             this.patienceNanos = patienceNanos;
             this.isHeavy = isHeavy;
+            this.purpose = purpose;
         }
 
         void add(Waiting request) {
@@ -224,8 +264,12 @@ public final class RequestQueue {
             return refusedShare > REFUSED_IN_A_CROWD && loop.recentNanos() - refusedNanos < PEACE_NANOS;
         }
 
+        long oldestNanos() {
+            return waiting.getFirst().cameNanos;
+        }
+
         boolean hasOverdue(long now) {
-            return !waiting.isEmpty() && now - waiting.getFirst().cameNanos >= patienceNanos;
+            return !waiting.isEmpty() && now - oldestNanos() >= patienceNanos;
         }
 
         /**
@@ -233,7 +277,7 @@ public final class RequestQueue {
          * others would all be answered so late that their callers might have given up. Returns the time afterwards.
          */
         long serveOne(long now) {
-            long oldestNanos = waiting.getFirst().cameNanos;
+            long oldestNanos = oldestNanos();
             Waiting next = take(!isCrowded());
             if (next.request.isGone() || now - next.cameNanos >= patienceNanos) {
                 refuse(next, now);
@@ -268,6 +312,7 @@ public final class RequestQueue {
         private void charge(long costNanos) {
             long countedNanos = Math.min(costNanos, MOST_TIMES_USUAL * usualNanos + SHORTEST_SLICE_NANOS);
             usualNanos += (countedNanos - usualNanos) / REQUESTS_IN_USUAL;
+            readingNanos += purpose == Purpose.READS ? costNanos : 0;
             virtualNanos = startNanos;
             startNanos += countedNanos / weight;
         }

@@ -107,7 +107,7 @@ public final class Saga {
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
             RequestHandler<Q, R> service, int floorPerSecond) {
         RequestQueue queue = new RequestQueue(world.loop(), world.budget());
-        Admission admission = new Admission(world.loop(), queue::lagNanos, floorPerSecond);
+        Admission admission = new Admission(world.loop(), queue, floorPerSecond);
         Requests<Q, R> requests = new Requests<>(
                 world,
                 router,

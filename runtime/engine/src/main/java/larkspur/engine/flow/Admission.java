@@ -1,9 +1,9 @@
 package larkspur.engine.flow;
 
 import java.time.Duration;
-import java.util.function.LongSupplier;
 import larkspur.platform.LoadMonitor;
 import larkspur.platform.Loop;
+import larkspur.platform.RequestQueue;
 
 /**
  * Decides whether a node takes new work. A loop that lags first goes on at its former rate and takes a reserve on top, since most
@@ -17,6 +17,12 @@ import larkspur.platform.Loop;
 public final class Admission {
     /** As long as a refused shopper may be told to wait, so a shorter lag is better waited out. */
     private static final long LONGEST_LAG_NANOS = 3_000_000_000L;
+
+    /** The queue refuses a read after 2 s, so its lag never reaches the longest. The reserve must end before that. */
+    private static final long LONGEST_READ_LAG_NANOS = 1_250_000_000L;
+
+    /** Reads may wait this many times as long as orders before they brake. A full node carries most with a queue of them. */
+    private static final int READS_SLACK = 3;
 
     /** A loop that was this busy before it lagged has met its capacity, and not a stall. It gets only the reserve. */
     private static final double FULL = 0.9;
@@ -70,7 +76,8 @@ public final class Admission {
 
     private final Loop loop;
     private final LoadMonitor load;
-    private final LongSupplier queueLagNanos;
+    private final RequestQueue queue;
+    private final OwnersReads reads;
     private final int floorPerSecond;
     private final Precedence precedence = new Precedence();
     private double recentPerSecond;
@@ -87,9 +94,9 @@ public final class Admission {
     private long refusedAt;
     private long peaceAt;
 
-    /** The supplier says how long work like that in hand waits after it has been read. */
-    public Admission(Loop loop, LongSupplier queueLagNanos, int floorPerSecond) {
-        this.queueLagNanos = queueLagNanos;
+    public Admission(Loop loop, RequestQueue queue, int floorPerSecond) {
+        this.queue = queue;
+        this.reads = new OwnersReads(queue, LASTING_SECONDS);
         this.loop = loop;
         this.load = loop.load();
         this.floorPerSecond = floorPerSecond;
@@ -159,7 +166,9 @@ public final class Admission {
         recentPerSecond /= 1 + seconds / RECENT_SECONDS;
         refusedPerSecond /= 1 + seconds / RECENT_SECONDS;
         lastingPerSecond /= 1 + seconds / LASTING_SECONDS;
-        long behindNanos = Math.max(load.behindNanos(now), queueLagNanos.getAsLong());
+        reads.count(seconds);
+        long readLagNanos = reads.lagNanos(lastingPerSecond);
+        long behindNanos = Math.max(load.behindNanos(now), Math.max(queue.lagNanos(), readLagNanos / READS_SLACK));
         double feltNanos = behindNanos / slack();
         boolean lags = feltNanos > BRAKE_FROM_NANOS;
         if (lags || inSpell) {
@@ -170,6 +179,8 @@ public final class Admission {
             double refill = (floorPerSecond + 2 * recentPerSecond) * seconds;
             reserve = Math.clamp(reserve + refill, 0, RESERVE_SECONDS * floorPerSecond);
             wasFull = load.busyShare() > FULL;
+        } else if (readLagNanos > LONGEST_READ_LAG_NANOS) {
+            reserve = 0;
         } else if (behindNanos < LONGEST_LAG_NANOS && !wasFull) {
             reserve += limitPerSecond * seconds;
         }

@@ -3,6 +3,8 @@ package larkspur.engine.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.RequestQueue;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -14,7 +16,8 @@ class AdmissionTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess process = simulation.start(0);
     private boolean slow;
-    private final Admission admission = new Admission(process.loop(), () -> 0, 300);
+    private final Admission admission = new Admission(
+            process.loop(), new RequestQueue(process.loop(), new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES)), 300);
     private int queued;
     private int leftOfTurn;
     private int mostQueued;

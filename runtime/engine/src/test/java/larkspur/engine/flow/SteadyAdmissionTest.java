@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.RequestQueue;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,8 @@ class SteadyAdmissionTest {
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess process = simulation.start(0);
-    private final Admission admission = new Admission(process.loop(), () -> 0, 300);
+    private final Admission admission = new Admission(
+            process.loop(), new RequestQueue(process.loop(), new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES)), 300);
     private final SplittableRandom random = new SplittableRandom(1);
     private final double[] dueInMilli = new double[200_000];
     private final BitSet takenBuckets = new BitSet();
