@@ -11,11 +11,14 @@
 | A key that was repeated with an added `retry_of` got 202, and paid no debt | The field was compared only if the first request had it |
 
 **Fix.** A failed refund and all its retries are one family, whose units count once. `RefundedUnits` works them out from the present states whenever a refund is asked for, so no order of failures can lose them. A family that is still owed keeps its units from a refund that is for something else, which would have been refused just so if the first had been paid.
-A refund without `retry_of` lowers a debt by the part of its amount that falls on the units for which the order has no room. Retries that name one refund are counted before any is inferred.
+A refund without `retry_of` lowers a debt by the part of its amount that falls on the units for which the order has no room.
 
-**Options.** Refusing a retry whose units are taken would have stopped the first case, but it would leave the debt listed with no way to pay a true remainder. Sharing the amount by units and not by prices leaves a dear item's debt standing beside a cheap item. Counting every named retry first is wrong for one that names several refunds, since it may then take what an earlier refund had already paid.
+**Options.** Refusing a retry whose units are taken would have stopped the first case, but it would leave the debt listed with no way to pay a true remainder. Sharing the amount by units and not by prices leaves a dear item's debt standing beside a cheap item.
 
-**Tests.** Three in `OwedRefundsTest`: `aRefundOfBothUnitsPaysTheDebtOfOne`, `aRefundThatNamesAFurtherItemPaysADebtWithItsShareForTheFirst` and `paidDebtsStayPaidAfterARestoreThatLosesTheTimesOfTheirFailures`. Four in `RefundsTest`, from `aRetryTakesTheUnitsThatAFailedRetryHasGivenBack` on.
+**What the first fix missed.** It counted the retries that name one refund before all others, spread a refund's share over the debts of all its lines, and matched a debt only by its own lines. A third tester's random walk then had 5 of 400 orders paid wrongly, and none if every refund had `retry_of`. `retries_that_pay_twice.py` in `experiments/finds/0.7.0/retries` has the four cases.
+The order of counting was the wrong tool, since each order is wrong for some history. `Debts` now treats it as a problem of flow. Refunds pay debts in the order of their times, line by line. A named retry was taken only because its debts were owed, so if it finds them paid, it moves an earlier payment to another debt that this could have been for.
+
+**Tests.** Seven in `OwedRefundsTest`: `aRefundOfBothUnitsPaysTheDebtOfOne`, the one after it, and five from `paidDebtsStayPaidAfterARestoreThatLosesTheTimesOfTheirFailures` on. Four in `RefundsTest`, from `aRetryTakesTheUnitsThatAFailedRetryHasGivenBack` on.
 
 **Cost.** A refund with `"retry_of": []` can get `too_many_units` where it was taken before. No format changed.
 

@@ -1,16 +1,14 @@
 package larkspur.intake.changes;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
 import larkspur.events.v1.Refund;
@@ -35,53 +33,42 @@ public final class OwedRefunds {
         List<Refund> byTime = refunds.stream()
                 .sorted(Comparator.comparingLong(Refund::getRequestedAt))
                 .toList();
-        Map<Refund, Long> debts = new LinkedHashMap<>();
+        Debts debts = new Debts();
         long refundable = total;
         for (Refund refund : byTime) {
             if (refund.getStatus() == Refund.Status.FAILED) {
-                debts.put(refund, refund.getAmount());
+                debts.add(refund.getId(), refund.getAmount());
             } else {
                 refundable -= refund.getAmount();
             }
         }
-        // These are certain, so they go first. What they leave shows which debt another refund has paid, even if a
-        // restore has lost the times.
-        for (Refund refund : byTime) {
-            if (refund.getRetryOf().getIdsCount() == 1) {
-                takeOver(
-                        debts,
-                        refund.getAmount(),
-                        failed -> failed.getId().equals(refund.getRetryOf().getIds(0)));
-            }
-        }
-        Set<Refund> earlier = new HashSet<>();
+        RefundedUnits families = new RefundedUnits(refunds);
+        Map<Integer, List<Refund>> failedByLine = new HashMap<>();
         for (Refund refund : byTime) {
             List<String> retried = refund.getRetryOf().getIdsList();
             if (retried.isEmpty()) {
-                Map<Integer, Long> again = namedAgain(refund, named, ordered);
-                if (!again.isEmpty()) {
-                    Predicate<Refund> possible = failed -> earlier.contains(failed)
-                            && failed.getLinesList().stream().anyMatch(units -> again.containsKey(units.getLine()));
-                    // A refund that came back only later was not meant, if another was owed by then.
-                    Predicate<Refund> likely = possible.and(
-                            failed -> debts.getOrDefault(failed, 0L) > 0 && hadFailedBefore(failed, refund));
-                    takeOver(
-                            debts,
-                            shareOf(again, refund, ordered),
-                            debts.keySet().stream().anyMatch(likely) ? likely : possible);
-                }
+                sharesNamedAgain(refund, named, ordered)
+                        .forEach(
+                                (line, share) -> pay(debts, refund, share, failedByLine.getOrDefault(line, List.of())));
                 refund.getLinesList()
                         .forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
-            } else if (retried.size() > 1) {
-                takeOver(debts, refund.getAmount(), failed -> retried.contains(failed.getId()));
+            } else {
+                debts.payNamed(
+                        refund.getAmount(),
+                        debts.open().keySet().stream().filter(retried::contains).toList());
             }
-            earlier.add(refund);
+            if (refund.getStatus() == Refund.Status.FAILED) {
+                families.linesOf(refund)
+                        .forEach(line -> failedByLine
+                                .computeIfAbsent(line, _ -> new ArrayList<>())
+                                .add(refund));
+            }
         }
         Map<String, Long> owed = new LinkedHashMap<>();
-        for (Map.Entry<Refund, Long> debt : debts.entrySet()) {
+        for (Map.Entry<String, Long> debt : debts.open().entrySet()) {
             long amount = Math.min(debt.getValue(), refundable);
             if (amount > 0) {
-                owed.put(debt.getKey().getId(), amount);
+                owed.put(debt.getKey(), amount);
                 refundable -= amount;
             }
         }
@@ -92,44 +79,47 @@ public final class OwedRefunds {
         return of(refunds, order.state().total, () -> Amendments.basketOf(order));
     }
 
-    private static void takeOver(Map<Refund, Long> debts, long amount, Predicate<Refund> isRetried) {
-        long left = amount;
-        List<Map.Entry<Refund, Long>> retried = debts.entrySet().stream()
-                .filter(debt -> isRetried.test(debt.getKey()))
-                .sorted(Comparator.comparing(debt -> debt.getValue() != amount))
+    private static void pay(Debts debts, Refund later, long amount, List<Refund> failed) {
+        List<String> possible = failed.stream().map(Refund::getId).toList();
+        // A refund that came back only later was not meant, if another was owed by then.
+        List<String> likely = failed.stream()
+                .filter(each -> debts.open().getOrDefault(each.getId(), 0L) > 0 && hadFailedBefore(each, later))
+                .map(Refund::getId)
                 .toList();
-        for (Map.Entry<Refund, Long> debt : retried) {
-            long taken = Math.min(left, debt.getValue());
-            debt.setValue(debt.getValue() - taken);
-            left -= taken;
+        debts.payLikely(amount, likely.isEmpty() ? possible : likely, possible);
+    }
+
+    /**
+     * By line, the part of a refund's amount that falls on units which earlier refunds must have named too. The units share the amount by
+     * their prices. Of lines that a restore has lost, nothing is known.
+     */
+    private static Map<Integer, Long> sharesNamedAgain(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
+        if (refund.getLinesList().stream().anyMatch(units -> units.getLine() >= ordered.lines())) {
+            return Map.of();
         }
-    }
-
-    /** The refund's units that can only be some which earlier refunds have named, by line. Of lines that a restore has lost, nothing is known. */
-    private static Map<Integer, Long> namedAgain(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
-        Map<Integer, Long> again = new HashMap<>();
-        for (LineUnits units : refund.getLinesList()) {
-            if (units.getLine() >= ordered.lines()) {
-                return Map.of();
-            }
-            long unnamed = Math.max(0, ordered.quantity(units.getLine()) - named.getOrDefault(units.getLine(), 0L));
-            if (units.getQuantity() > unnamed) {
-                again.put(units.getLine(), units.getQuantity() - unnamed);
-            }
-        }
-        return again;
-    }
-
-    /** The part of a refund's amount that falls on some of its units, by their prices. Free units share it evenly. */
-    private static long shareOf(Map<Integer, Long> some, Refund refund, PackedBasket ordered) {
-        Map<Integer, Long> all = LineCounts.byLine(Stream.of(refund.getLinesList()));
-        return Math.round(refund.getAmount() * (worthOf(some, ordered) / worthOf(all, ordered)));
-    }
-
-    private static double worthOf(Map<Integer, Long> units, PackedBasket ordered) {
-        return units.entrySet().stream()
-                .mapToDouble(line -> (double) line.getValue() * Math.max(1, ordered.unitPrice(line.getKey())))
+        double whole = refund.getLinesList().stream()
+                .mapToDouble(units -> worthOf(units.getLine(), units.getQuantity(), ordered))
                 .sum();
+        Map<Integer, Long> shares = new TreeMap<>();
+        double worth = 0;
+        long shared = 0;
+        for (LineUnits units : refund.getLinesList()) {
+            int line = units.getLine();
+            long unnamed = Math.max(0, ordered.quantity(line) - named.getOrDefault(line, 0L));
+            if (units.getQuantity() > unnamed) {
+                // Only the running sum is rounded, so that no cent is lost between the lines.
+                worth += worthOf(line, units.getQuantity() - unnamed, ordered);
+                long share = Math.round(refund.getAmount() * (worth / whole)) - shared;
+                shares.put(line, share);
+                shared += share;
+            }
+        }
+        return shares;
+    }
+
+    /** Free units count a little, so that a refund of nothing else has a worth. */
+    private static double worthOf(int line, long units, PackedBasket ordered) {
+        return (double) units * Math.max(1, ordered.unitPrice(line));
     }
 
     private static boolean hadFailedBefore(Refund failed, Refund later) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -63,6 +64,16 @@ final class RefundedUnits {
                             left.merge(line, forAll ? units : Math.min(units, most.getOrDefault(line, 0L)), Long::sum));
         }
         return left;
+    }
+
+    /** A retry without lines may be for any of its family's. */
+    Set<Integer> linesOf(Refund refund) {
+        Stream<Refund> naming = isRetryWithoutLines(refund)
+                ? families.stream()
+                        .filter(family -> hasAny(family, List.of(refund.getId())))
+                        .flatMap(List::stream)
+                : Stream.of(refund);
+        return byLine(naming).keySet();
     }
 
     static boolean isRetryWithoutLines(Refund refund) {

@@ -137,6 +137,50 @@ class OwedRefundsTest {
     }
 
     @Test
+    void theyAlsoStayPaidIfTheRetryNamedSeveral() {
+        assertThat(owed(
+                        refund(1, FAILED, 40, ONE_OF_TWO_MUGS).toBuilder()
+                                .clearSettledAt()
+                                .build(),
+                        refund(2, FAILED, 40, ONE_OF_TWO_MUGS).toBuilder()
+                                .clearSettledAt()
+                                .build(),
+                        refund(3, REFUNDED, 40, ONE_OF_TWO_MUGS),
+                        refund(4, FAILED, 10),
+                        retry(refund(5, REFUNDED, 50), "1", "4")))
+                .isEmpty();
+    }
+
+    @Test
+    void aRetryOfOneDebtDoesNotChangeWhatAnEarlierRetryOfTwoHasPaid() {
+        assertThat(owed(
+                        refund(1, FAILED, 10),
+                        refund(2, FAILED, 50),
+                        retry(refund(3, REFUNDED, 30), "1", "2"),
+                        retry(refund(4, REFUNDED, 20), "2")))
+                .isEqualTo(Map.of("2", 10L));
+    }
+
+    @Test
+    void aRefundOfAnItemPaysEveryPartOfItsDebt() {
+        assertThat(owed(
+                        refund(1, FAILED, 50, TEAPOT),
+                        retry(refund(2, FAILED, 10, TEAPOT), "1"),
+                        retry(refund(3, FAILED, 40), "1"),
+                        refund(4, REFUNDED, 50, TEAPOT)))
+                .isEmpty();
+    }
+
+    @Test
+    void eachLineOfARefundPaysOnlyTheDebtsOfThatLine() {
+        assertThat(owed(
+                        refund(1, FAILED, 50, TEAPOT),
+                        refund(2, FAILED, 50, TRAY),
+                        refund(3, REFUNDED, 60, TEAPOT, TRAY)))
+                .isEqualTo(Map.of("1", 20L, "2", 20L));
+    }
+
+    @Test
     void aRetryCountsThoughARecoveryListsItFirst() {
         assertThat(owed(refund(2, REFUNDED, 40, TEAPOT), refund(1, FAILED, 40, TEAPOT)))
                 .isEmpty();
