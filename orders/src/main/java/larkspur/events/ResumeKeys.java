@@ -1,5 +1,6 @@
 package larkspur.events;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.Operation.Result;
@@ -33,6 +34,27 @@ public final class ResumeKeys {
     public static boolean showFailureOf(String order, Verdict challenge, List<Verdict> calls) {
         return resumesOf(order, challenge, calls).stream().anyMatch(Result.DECLINED::isIn)
                 || showTimeoutOf(order, challenge, calls);
+    }
+
+    /** These calls, with a resume that has found the challenge of this payment reference failed, unless they show that already. */
+    public static List<Verdict> withFailure(String order, List<Verdict> calls, String reference, String declineCode) {
+        List<Verdict> all = new ArrayList<>();
+        for (Verdict call : calls) {
+            all.add(call);
+            if (Result.ACTION_REQUIRED.isIn(call)
+                    && !isResume(call)
+                    && call.getReceipt().equals(reference)
+                    && !showFailureOf(order, call, calls)) {
+                CallKey resume = of(CallKey.parse(call.getKey(), order, Operation.AUTHORIZE), 0, false);
+                all.add(Verdict.newBuilder()
+                        .setKey(resume.text(order, Operation.RESUME))
+                        .setOperation(Operation.RESUME.word())
+                        .setResult("declined")
+                        .setCode(declineCode)
+                        .build());
+            }
+        }
+        return all;
     }
 
     public static boolean showTimeoutOf(String order, Verdict challenge, List<Verdict> calls) {

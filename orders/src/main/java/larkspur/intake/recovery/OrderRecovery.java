@@ -22,6 +22,7 @@ import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.RefundKeys;
+import larkspur.events.ResumeKeys;
 import larkspur.events.Spread;
 import larkspur.events.Steps;
 import larkspur.events.v1.Step;
@@ -50,6 +51,7 @@ import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.RecoveryNote.PostponedCall;
 import larkspur.intake.v1.Shipment;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Wait;
 import larkspur.intake.waits.PaymentWaits;
 import larkspur.intake.waits.SpentBudgets;
 import larkspur.platform.Feature;
@@ -536,9 +538,24 @@ public final class OrderRecovery implements RecoveryRules {
             }
             order = Optional.of(bringBack(tx, ref, note.getListedTotal(), note.getListedCurrency(), ByteString.EMPTY));
         }
-        order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> decideAbsent(tx, subject, ledger, note));
+        order.ifPresentOrElse(
+                stored -> decide(stored, withKnownFailure(stored, ledger), note),
+                () -> decideAbsent(tx, subject, ledger, note));
         UndecidedOrders.remove(tx, ref);
         return true;
+    }
+
+    /** A provider keeps no sign of a failed challenge once it is voided, so a restored adapter can't show that. The order's wait for a card does. */
+    private static Ledger withKnownFailure(StoredOrder order, Ledger ledger) {
+        Wait wait = order.state().waits.getPayment().getWait();
+        return wait.getNeeds() != Wait.Need.PAYMENT_TOKEN
+                        || wait.getPaymentReference().isEmpty()
+                ? ledger
+                : new Ledger(
+                        ledger.order(),
+                        ResumeKeys.withFailure(
+                                ledger.order(), ledger.calls(), wait.getPaymentReference(), wait.getDeclineCode()),
+                        ledger.inDoubt());
     }
 
     private static void decide(StoredOrder order, Ledger ledger, RecoveryNote note) {

@@ -128,6 +128,28 @@ class DisagreeingAdapterTest {
     }
 
     @Test
+    void anOrderWhoseFailedChallengeTheAdapterHasLostTakesAnotherCard() {
+        unjudged(shop -> {
+            SeenOrder order = CheckoutTest.checkOut(shop, "tok_challenge_fail", 2, Duration.ofMinutes(15));
+            shop.idle(40);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+            lose(shop, PAYMENT, "resume");
+            shop.idle(5);
+            shop.world.fleet.closures().giveCause();
+            shop.world.recoveries.leaveParked();
+            shop.world.recoveries.recoverAll();
+            shop.awaitRecovery();
+
+            shop.intervene("replay", order);
+            assertThat(CheckoutTest.summary(shop.read(order))).endsWith("open payment_token");
+            assertThat(shop.decide(Checkouts.givingCard(order, "a", "tok_new")).getHttpStatus())
+                    .isEqualTo(202);
+            shop.awaitRest();
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
     void aRefundThatBothHaveLostIsFoundBeforeTheNext() {
         unjudged(shop -> {
             SeenOrder order = loseARefundOfHalf(shop, _ -> {});
