@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
@@ -15,7 +16,11 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -66,30 +71,58 @@ record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata
         ApiVersions versions = new ApiVersions();
         Selector selector = new ProbingSelector(config, new BrokerProbe(settings), onRefusal, log);
         try {
-            KafkaClient client = new NetworkClient(
-                    selector,
-                    metadata,
-                    config.getString(ProducerConfig.CLIENT_ID_CONFIG),
-                    config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
-                    config.getLong(ProducerConfig.RECONNECT_BACKOFF_MS_CONFIG),
-                    config.getLong(ProducerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
-                    config.getInt(ProducerConfig.SEND_BUFFER_CONFIG),
-                    config.getInt(ProducerConfig.RECEIVE_BUFFER_CONFIG),
-                    config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG),
-                    config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
-                    config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
-                    Time.SYSTEM,
-                    /* discoverBrokerVersions= */ true,
-                    versions,
-                    log,
-                    config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
-                    MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy")),
-                    ClientUtils.bootstrapConfiguration(config, brokers),
-                    config.getBoolean("metadata.cluster.check.enable"));
+            KafkaClient client =
+                    new NetworkClient(
+                            selector,
+                            metadata,
+                            config.getString(ProducerConfig.CLIENT_ID_CONFIG),
+                            config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
+                            config.getLong(ProducerConfig.RECONNECT_BACKOFF_MS_CONFIG),
+                            config.getLong(ProducerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+                            config.getInt(ProducerConfig.SEND_BUFFER_CONFIG),
+                            config.getInt(ProducerConfig.RECEIVE_BUFFER_CONFIG),
+                            config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG),
+                            config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+                            config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+                            Time.SYSTEM,
+                            /* discoverBrokerVersions= */ true,
+                            versions,
+                            log,
+                            config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
+                            MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy")),
+                            ClientUtils.bootstrapConfiguration(config, brokers),
+                            config.getBoolean("metadata.cluster.check.enable")) {
+                        @Override
+                        public List<ClientResponse> poll(long timeoutMillis, long now) {
+                            Cluster before = metadata.fetch();
+                            List<ClientResponse> responses = super.poll(timeoutMillis, now);
+                            leaveFormerLeaders(this, before, metadata.fetch());
+                            return responses;
+                        }
+                    };
             return new CheckedProducer(producerWith(config, metadata, client, versions), metadata);
         } catch (ReflectiveOperationException | RuntimeException e) {
             selector.close();
             throw new KafkaException("Failed to construct kafka producer", e);
+        }
+    }
+
+    /** A leader that was replaced may be cut off, and only its time-out would end a request to it. The producer sends that again. */
+    private static void leaveFormerLeaders(KafkaClient client, Cluster before, Cluster after) {
+        if (before.equals(after)) {
+            return;
+        }
+        for (String topic : before.topics()) {
+            for (PartitionInfo partition : before.partitionsForTopic(topic)) {
+                Node former = partition.leader();
+                Node heir = after.leaderFor(new TopicPartition(topic, partition.partition()));
+                if (former != null
+                        && heir != null
+                        && former.id() != heir.id()
+                        && client.hasInFlightRequests(former.idString())) {
+                    client.disconnect(former.idString());
+                }
+            }
         }
     }
 

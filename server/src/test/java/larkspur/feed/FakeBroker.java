@@ -9,7 +9,6 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -36,7 +35,6 @@ final class FakeBroker implements AutoCloseable {
     final List<Boolean> mayCreateTopics = new CopyOnWriteArrayList<>();
 
     /** Gets a permit for each such request. */
-    final Semaphore metadataRequests = new Semaphore(0);
 
     /** Runs before each acknowledgement, on its connection's thread. */
     volatile Runnable onRecords = () -> {};
@@ -89,7 +87,6 @@ final class FakeBroker implements AutoCloseable {
                 if (asked.apiKey() == ApiKeys.METADATA) {
                     mayCreateTopics.add(new MetadataRequestData(new ByteBufferAccessor(request), asked.apiVersion())
                             .allowAutoTopicCreation());
-                    metadataRequests.release();
                 } else if (asked.apiKey() == ApiKeys.PRODUCE) {
                     onRecords.run();
                 }
