@@ -31,6 +31,10 @@ A larger fleet counts an outage from the last answer, since a node with one call
 | 12 | 6, 6 | 6, 5 | 5, 0 | 0, 0 | |
 | 48 | | 6, 6 | 6, 5 | 6, 3 | 0, 0 |
 
+**The test passed by its seed.** Over 100 seeds, six nodes collapsed a provider of 20 calls a second in 37. They offered it 27 a second throughout, of which 2.4 were the fleet's addition. That is now 0.9 while a node makes up to five calls a second.
+The [congestion window](../congestion-window.md) alone left 26 collapses, and both together leave 11. An addition of 0.9 at every rate left 10, but twelve busy nodes then shared a provider less evenly.
+A lower first rate, a gentler rise, a deeper cut and a smaller step for sparse rates each left twelve nodes collapsing a provider of 20 in half of the seeds or more.
+
 ## What failed
 
 **A rate that follows each call, for all fleets** (`a-rate-by-each-call.patch`). Under six calls a second it rose by a twentieth with each call, and fell by a quarter with each 429. Of the 96 runs of the sweep, 21 collapsed, against 51 before.

@@ -135,6 +135,10 @@ public final class HttpProvider implements Provider {
         return new OrderRef(order.key()).stamp();
     }
 
+    Duration timeout() {
+        return timeout;
+    }
+
     void setTimeout(Duration timeout) {
         this.timeout = timeout;
         singleRegions.values().forEach(single -> single.setTimeout(timeout));

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import larkspur.engine.calls.LedgerSource;
-import larkspur.engine.calls.Provider;
 import larkspur.engine.gate.Gate;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
@@ -88,10 +87,15 @@ public final class RegionGates {
     }
 
     /** @param sharing how many gates use the same connections */
-    private record Endpoint(Provider provider, List<HttpClient> clients, int sharing) implements Gate.Endpoint {
+    private record Endpoint(HttpProvider provider, List<HttpClient> clients, int sharing) implements Gate.Endpoint {
         @Override
         public void checkHealth(String operation, Consumer<Boolean> callback) {
             provider.ping(() -> operation, callback);
+        }
+
+        @Override
+        public Duration callTimeout() {
+            return provider.timeout();
         }
 
         @Override

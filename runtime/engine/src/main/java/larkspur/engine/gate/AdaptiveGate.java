@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain OutageDetector silent} (or else one of
- * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at its operation's {@link
+ * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, room in the {@link CongestionWindow}, and its {@link Turns turn} at its operation's {@link
  * Pace}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
  * Throttling} for 429s. Where the calls in trouble have a {@link Likeness}, limits fall on that kind of call and spare the others.
  */
@@ -31,6 +31,11 @@ public final class AdaptiveGate implements Gate {
         @Override
         public int concurrency() {
             return MAX_IN_FLIGHT;
+        }
+
+        @Override
+        public Duration callTimeout() {
+            return Duration.ofSeconds(10);
         }
     };
 
@@ -116,6 +121,7 @@ public final class AdaptiveGate implements Gate {
         private final FailingKind failingKind = new FailingKind();
         private final ThrottledKind throttledKind = new ThrottledKind();
         private final Pace pace = new Pace(shared, paces);
+        private final CongestionWindow window = new CongestionWindow(endpoint::callTimeout);
         private final Room.Holder holder = new Room.Holder();
         private final RetryShare otherRetries = new RetryShare();
         private final RetryShare failingKindsRetries = new RetryShare();
@@ -195,6 +201,7 @@ public final class AdaptiveGate implements Gate {
                 operations.values().forEach(operation -> operation.pace.join(now));
             }
             pace.rate(now).restart(now);
+            window.restart(now);
         }
 
         private boolean needsSlowStart(long silentNanos, long now) {
@@ -208,7 +215,7 @@ public final class AdaptiveGate implements Gate {
 
         private boolean admits(Lane lane, Traits traits, long now) {
             Rate kindsRate = throttledKind.rateOf(traits, now);
-            if (kindsRate != null && !kindsRate.allows(now)) {
+            if (!window.hasRoom() || (kindsRate != null && !kindsRate.allows(now))) {
                 return false;
             }
             return switch (lane) {
@@ -293,6 +300,7 @@ public final class AdaptiveGate implements Gate {
             private final @Nullable Rate kindsRate;
 
             private final long slot;
+            private final long number;
             private int requests = 1;
             private boolean finished;
             private boolean throttledAsLookUp;
@@ -310,6 +318,7 @@ public final class AdaptiveGate implements Gate {
                 this.slot = pace.rate(now).spend(now);
                 this.retries = retriesOf(traits, now);
                 this.kindsRate = throttledKind.rateOf(traits, now);
+                this.number = window.take();
                 firstAttempts += lane.isFirstAttempt() ? 1 : 0;
                 scouts += scout ? 1 : 0;
                 if (kindsRate != null) {
@@ -368,6 +377,11 @@ public final class AdaptiveGate implements Gate {
                 room.free(holder, lane, this, listed);
                 scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
+                window.free();
+                if (watch != null && (reported == Result.ANSWERED || reported == Result.LOOKED_UP)) {
+                    window.answered(number, now - sentAt, now);
+                    silence.allowFor(window.longestWaitNanos());
+                }
                 if (reported == Result.THROTTLED) {
                     // A look-up names no card or item, so its 429 is no sign that the order is singled out.
                     throttling.throttled(throttledAsLookUp ? 0 : throttles, now);

@@ -46,6 +46,9 @@ public interface Gate {
 
         /** How many requests can be under way before one has to wait on this node. */
         int concurrency();
+
+        /** How long a call waits for its answer. */
+        Duration callTimeout();
     }
 
     /** How a call went. */

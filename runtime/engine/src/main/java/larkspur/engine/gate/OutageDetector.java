@@ -76,6 +76,7 @@ final class OutageDetector {
     /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
     private double patienceNanos = 500e6;
 
+    private long queueNanos;
     private long falseAlarmCountsUntil;
     private long nextSampleAt;
     private long judgedCalls;
@@ -151,9 +152,15 @@ final class OutageDetector {
         }
     }
 
+    /** A call may have to wait this long in the provider's queue, so none is overdue sooner unless one fails. */
+    void allowFor(long queueNanos) {
+        this.queueNanos = queueNanos;
+    }
+
     /** A call has failed. Its watch stays unanswered. */
     void failed() {
         hasFailedSinceAnswer = true;
+        queueNanos = 0;
     }
 
     /** Returns the length of the silence that this answer ends, or zero. */
@@ -223,7 +230,7 @@ final class OutageDetector {
     }
 
     private void judgeOverdue(long now) {
-        while (!young.isEmpty() && now - young.getFirst().sentAt > patienceNanos) {
+        while (!young.isEmpty() && now - young.getFirst().sentAt > Math.max(patienceNanos, (double) queueNanos)) {
             judgeOldest();
         }
         if (silentSince != NOT_SILENT || !hasRunOfFirsts()) {

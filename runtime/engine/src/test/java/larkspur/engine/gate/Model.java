@@ -231,7 +231,7 @@ final class Model {
             if (call.inDoubt) {
                 permit.countLookup();
             }
-            boolean hangs = provider.faults.of(op, call.luck) == Fault.HANG;
+            boolean hangs = provider.faults.of(op, call.luck) == Fault.HANG || provider.waitMillis() > 0;
             provider.request(op, call.luck, result -> {
                 if (call.inDoubt && result == Result.ANSWERED && random.nextBoolean()) {
                     provider.request(op, call.luck, second -> finish(call, permit, second, queue));

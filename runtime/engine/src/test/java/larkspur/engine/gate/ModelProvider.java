@@ -1,5 +1,6 @@
 package larkspur.engine.gate;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -48,11 +49,17 @@ final class ModelProvider implements Gate.Endpoint {
     Faults faults = HEALTHY;
     Limiter limiter = Limiter.QUARTER_SECOND_BUCKET;
     double capacity = Double.POSITIVE_INFINITY;
+
+    /** Calls a second. The others wait in line without a 429, and are worked on even if their callers have given up. */
+    double speed = Double.POSITIVE_INFINITY;
+
     double slowness = 1;
     int delayMillis;
     int refusalMillis = 1;
     int collapses;
     long requests;
+    long answers;
+    long timeOuts;
 
     /** The part of all calls that get a 429 whatever the rate. */
     double strays;
@@ -69,6 +76,7 @@ final class ModelProvider implements Gate.Endpoint {
     private final int[] offered = new int[1000];
     private final int[] served = new int[1000];
     private double tokens = Double.POSITIVE_INFINITY;
+    private double queued;
     private int secondsOver;
     private int collapsedUntil;
 
@@ -78,6 +86,7 @@ final class ModelProvider implements Gate.Endpoint {
     }
 
     void step() {
+        queued = Math.max(0, queued - speed / 1000);
         ownLimits.forEach((op, limit) ->
                 ownTokens.put(op, Math.min(limit, ownTokens.getOrDefault(op, 0.0) + limit / 1000)));
         boolean newSecond = time.millis() % 1000 == 0;
@@ -101,7 +110,18 @@ final class ModelProvider implements Gate.Endpoint {
     public void checkHealth(String operation, Consumer<Boolean> callback) {
         requests++;
         Fault fault = time.second() < collapsedUntil ? Fault.REFUSE : faults.of(Op.valueOf(operation), 0.999);
-        time.after(fault == Fault.HANG ? 10_000 : refusalMillis, () -> callback.accept(fault == Fault.NONE));
+        double latency = fault == Fault.HANG ? 10_000 : refusalMillis + waitMillis();
+        time.after(Math.min(latency, 10_000), () -> callback.accept(fault == Fault.NONE && latency < 10_000));
+    }
+
+    /** Of a call that joins the line now. */
+    double waitMillis() {
+        return 1000 * queued / speed;
+    }
+
+    @Override
+    public Duration callTimeout() {
+        return Duration.ofSeconds(10);
     }
 
     @Override
@@ -126,10 +146,15 @@ final class ModelProvider implements Gate.Endpoint {
             case NONE -> {
                 served[time.second()]++;
                 servedOf.merge(op, 1, Integer::sum);
-                double latency = delayMillis + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
-                time.after(
-                        Math.min(latency, 10_000),
-                        () -> reply.accept(latency < 10_000 ? Result.ANSWERED : Result.FAILED));
+                queued++;
+                double latency = waitMillis()
+                        + delayMillis
+                        + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
+                time.after(Math.min(latency, 10_000), () -> {
+                    answers += latency < 10_000 ? 1 : 0;
+                    timeOuts += latency < 10_000 ? 0 : 1;
+                    reply.accept(latency < 10_000 ? Result.ANSWERED : Result.FAILED);
+                });
             }
         }
     }
