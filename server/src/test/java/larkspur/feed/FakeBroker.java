@@ -34,8 +34,6 @@ final class FakeBroker implements AutoCloseable {
     /** What each request for metadata has allowed. */
     final List<Boolean> mayCreateTopics = new CopyOnWriteArrayList<>();
 
-    /** Gets a permit for each such request. */
-
     /** Runs before each acknowledgement, on its connection's thread. */
     volatile Runnable onRecords = () -> {};
 
