@@ -6,8 +6,10 @@
 
 **Cause.** The node kept its cursor, and the restored database gave new rows numbers below it.
 
-**Fix.** Each round first reads the last page again. If that has changed other than by growing, the node starts over. This needs nothing of the adapter, so it works with any.
+**Fix.** The library numbers the rows by the time, in microseconds, and the contract asks other adapters to do likewise.
 
-**Test.** `ReturnedRefundsTest.aRefundThatARestoredAdapterListsBeforeTheCursorIsToldInTheNextRound`. The tester's script is `returned_refund_is_missed_after_an_adapters_restore.py`.
+**What failed.** The first fix had the node read its last page again, and start over unless that had only grown. Its unit test passed, but the tester's script still showed the bug. The restored adapter found the three refunds newest first, so the new one got the lowest number, and the page after it began as before.
 
-**Cost.** One more request a minute, once any refund has come back.
+**Test.** `RestoredDatabaseTest.aRefundThatComesBackAfterARestoreIsListedAfterEveryEarlierCursor`. The tester's script is `returned_refund_is_missed_after_an_adapters_restore.py`.
+
+**Cost.** An adapter of an earlier release on the same database adds rows below the cursor, which then wait for [the hourly review](work-grows-with-time.md).

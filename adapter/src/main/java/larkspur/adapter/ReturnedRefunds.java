@@ -66,16 +66,16 @@ final class ReturnedRefunds {
         });
     }
 
-    /** The lock makes rows commit in the order of their ids, so that no cursor skips one. */
+    /**
+     * No cursor may skip a row. So the lock makes rows commit in the order of their ids, and an id is a time in microseconds, since a
+     * restored database would count through the same numbers again.
+     */
     static void add(Database.Transaction tx, String order, @Nullable String customer, String refund) {
         tx.run("LOCK returned_refunds IN EXCLUSIVE MODE");
-        tx.run(
-                "INSERT INTO returned_refunds (order_id, customer, refund)"
-                        + " SELECT ?, customer, ? FROM coalesce((SELECT customer FROM calls WHERE order_id = ? LIMIT 1), ?::text) customer"
-                        + " WHERE customer IS NOT NULL ON CONFLICT DO NOTHING",
-                order,
-                refund,
-                order,
-                customer);
+        tx.run("""
+                INSERT INTO returned_refunds (id, order_id, customer, refund) OVERRIDING SYSTEM VALUE
+                SELECT greatest((SELECT max(id) + 1 FROM returned_refunds), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint), ?, customer, ?
+                FROM coalesce((SELECT customer FROM calls WHERE order_id = ? LIMIT 1), ?::text) customer
+                WHERE customer IS NOT NULL ON CONFLICT DO NOTHING""", order, refund, order, customer);
     }
 }

@@ -248,6 +248,22 @@ class RestoredDatabaseTest extends StripeFixture {
     }
 
     @Test
+    void aRefundThatComesBackAfterARestoreIsListedAfterEveryEarlierCursor() {
+        authorize();
+        capture();
+        dump();
+        refund("first", "r1", 300);
+        stripe.account.failRefunds();
+        String cursor = adapter.get("returned-refunds").field("cursor");
+        restore();
+        refund("second", "r2", 300);
+        stripe.account.failRefunds();
+
+        assertThat(adapter.get("returned-refunds?cursor=" + cursor).body().findValuesAsString("refund"))
+                .contains("r2");
+    }
+
+    @Test
     void aHoldOfAnEarlierReleaseIsFoundAfterAnUpgrade() {
         authorize();
         stripe.account.editIntents(intent -> intent.withObject("metadata").remove("larkspur_customer"));

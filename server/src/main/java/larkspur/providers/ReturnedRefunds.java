@@ -4,7 +4,6 @@ import static larkspur.providers.AnswerReader.required;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +44,7 @@ public final class ReturnedRefunds {
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final Duration PATIENCE = PERIOD.plus(AFTER_A_FAILURE);
 
-    /** After this many rounds the list is reviewed from its start, since a recovery may have gone on without it. */
+    /** After this many rounds the list is reviewed from its start, since a shard or the adapter may have been restored. */
     private static final int ROUNDS_BETWEEN_REVIEWS = 60;
 
     /** A review goes on in the next round once it has told so many, so a round's work does not grow with the list. */
@@ -67,8 +66,6 @@ public final class ReturnedRefunds {
     private final Set<ReturnedRefund> untold = new LinkedHashSet<>();
 
     private String cursor = "";
-    private String lastPageCursor = "";
-    private Reversals lastPage = Reversals.NONE;
     private @Nullable String reviewCursor;
     private int roundsSinceReview;
 
@@ -93,7 +90,7 @@ public final class ReturnedRefunds {
     private void beginRoundIn(Duration pause) {
         loop.schedule(pause, () -> {
             if (onDuty.getAsBoolean()) {
-                tell(List.copyOf(untold).iterator(), this::checkCursor);
+                tell(List.copyOf(untold).iterator(), this::readNews);
             } else {
                 awaitRound();
             }
@@ -124,29 +121,11 @@ public final class ReturnedRefunds {
                 : reply.getRefund().getStatus() == Refund.Status.FAILED;
     }
 
-    /** An adapter that was restored may give new refunds places before the cursor. Its last page then reads otherwise than it did. */
-    private void checkCursor() {
-        if (lastPage.reversals().isEmpty()) {
-            readNews();
-            return;
-        }
-        read(lastPageCursor, page -> {
-            if (!page.equals(lastPage)) {
-                boolean hasOnlyGrown = Collections.indexOfSubList(page.reversals(), lastPage.reversals()) == 0;
-                cursor = hasOnlyGrown ? lastPageCursor : "";
-                lastPage = Reversals.NONE;
-            }
-            readNews();
-        });
-    }
-
     private void readNews() {
         read(cursor, page -> {
             if (isTheEnd(page, cursor)) {
                 review(0);
             } else {
-                lastPage = page;
-                lastPageCursor = cursor;
                 cursor = page.cursor();
                 tell(newsIn(page), this::readNews);
             }
@@ -160,8 +139,15 @@ public final class ReturnedRefunds {
             return;
         }
         read(from, page -> {
-            reviewCursor = isTheEnd(page, from) ? null : page.cursor();
-            tell(newsIn(page), () -> review(told + page.reversals().size()));
+            if (isTheEnd(page, from)) {
+                // The list of an adapter that was restored may end before the other cursor.
+                cursor = from;
+                reviewCursor = null;
+                awaitRound();
+            } else {
+                reviewCursor = page.cursor();
+                tell(newsIn(page), () -> review(told + page.reversals().size()));
+            }
         });
     }
 

@@ -63,12 +63,13 @@ class ReturnedRefundsTest {
         listed.add("new");
         simulation.runFor(ROUND);
 
-        assertThat(told.indexOf("new")).isBetween(0, 50);
+        assertThat(told).first().isEqualTo("new");
     }
 
     @Test
-    void aRefundThatARestoredAdapterListsBeforeTheCursorIsToldInTheNextRound() {
+    void aListThatARestoreHasShortenedIsFollowedAgainAfterItsReview() {
         listed.subList(10, listed.size()).clear();
+        simulation.runFor(ROUND.multipliedBy(62));
         listed.add("new");
         simulation.runFor(ROUND);
 
