@@ -118,7 +118,7 @@ function jobTable() {
     Started: (job) => moment(job.started_at),
     Progress: progress,
     State: (job) => html`<div class="row">
-      ${state(job)}${job.state === "running" && may("operate") ? html`<button class="harmless" @click=${() => stop(job)}>Stop</button>` : ""}
+      ${state(job)}${job.state === "running" && may("operate") ? html`<button @click=${() => stop(job)}>Stop</button>` : ""}
     </div>`,
   });
 }
