@@ -217,6 +217,19 @@ test("a stop that got no decision is reported only while its job runs, and keeps
   assert.equal(await page.evaluate(() => document.activeElement.id), "jobs");
 });
 
+test("a job's Stop takes no click as it appears, which may be under the pointer that has started the job", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await serveJobs(page, () => ({ jobs: [JOB] }));
+  await page.route("**/stop", (route) => route.fulfill({ json: JOB }));
+  const sent = watchChanges(page);
+
+  await clickJustAfter(page, button(page, "Stop"), () => link(page, "Dead letters").click());
+  await page.waitForResponse("**/v1/cluster");
+  assert.deepEqual(sent, []);
+
+  await Promise.all([page.waitForRequest("**/stop"), button(page, "Stop").click()]);
+});
+
 test("the search shows the customer that it lists, and takes an id of dots calmly", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   await page.goto(`${cluster.url(0)}/console#/orders/unpaid`);
@@ -694,5 +707,6 @@ test("a pass in an outage reads as recorded, and is not offered again", async ()
   await button(page, "Go back").click();
 
   await sees(page, "Its pass is recorded");
+  assert.equal(await showing(page, "Pass asked for: fraud (not in effect yet)"), 1);
   assert.equal(await button(page, "Pass fraud…").count(), 0);
 });

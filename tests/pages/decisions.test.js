@@ -255,3 +255,56 @@ test("a refund's dialog sends nothing once somebody else has made a refund", asy
   await sees(page, /another refund meanwhile|\$20.00 has been refunded/);
   assert.equal((await read(order)).refunds.length, 1);
 });
+
+/** The timeline's entries without their times and authors, once the order is charged. */
+async function timelineOf(order) {
+  const page = await visit(order);
+  await sees(page, "You were charged");
+  const entries = await page.locator(".timeline li > span").allInnerTexts();
+  return entries.map((entry) => entry.replace(/ (by the|\w+, \+).*/, ""));
+}
+
+async function passOnceOpen(order, name, body, isDue = () => true) {
+  await until(async () =>
+    (await read(order)).waits?.some((wait) => wait.name === name && wait.state === "open" && isDue(wait)),
+  );
+  assert.equal((await cluster.change(order, `waits/${name}/pass`, body)).status, 202);
+}
+
+test("the timeline has each card that was given after a decline", async () => {
+  const payment = { interactive: true, tries: 3 };
+  const order = await cluster.place("three-cards", { payment_token: "tok_decline", payment });
+  await passOnceOpen(order, "payment", { payment_token: "tok_decline_insufficient_funds" });
+  await passOnceOpen(order, "payment", { payment_token: "tok_2" }, (wait) => wait.tries_left === 1);
+
+  assert.deepEqual((await timelineOf(order)).slice(0, 5), [
+    "Order placed",
+    "Another card given in place of a declined one",
+    "Another card needed, after a decline with insufficient_funds",
+    "Another card given in place of a declined one",
+    "Authorized",
+  ]);
+});
+
+test("the timeline calls a pass an amendment as far as the order tells", async () => {
+  const passesOf = async (customer, passes) => {
+    // biome-ignore lint/suspicious/noThenProperty: the API names this field
+    const waits = passes.map(([before]) => ({ name: `at_${before}`, before, timeout: "1h", then: "cancel" }));
+    const order = await cluster.place(customer, { waits });
+    for (const [before, body] of passes) {
+      await passOnceOpen(order, `at_${before}`, body);
+    }
+    return (await timelineOf(order)).filter((entry) => entry.includes("asked for"));
+  };
+  const amending = ["shipping", { quantities: [1] }];
+
+  assert.deepEqual(await passesOf("passed", [["shipping", {}]]), ["Pass asked for: at_shipping"]);
+  assert.deepEqual(await passesOf("amended", [amending, ["confirm", {}]]), [
+    "Amendment and pass asked for: at_shipping",
+    "Pass asked for: at_confirm",
+  ]);
+  assert.deepEqual(await passesOf("amended-or-not", [["stock", {}], amending]), [
+    "Pass, perhaps with an amendment, asked for: at_stock",
+    "Pass, perhaps with an amendment, asked for: at_shipping",
+  ]);
+});
