@@ -1,7 +1,7 @@
 // A shopper is told plainly whether a request has taken effect, whatever fails meanwhile.
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
-import { Browser, button, DESKTOP, inspect, PHONE, sees, showing, until } from "./browser.js";
+import { Browser, button, DESKTOP, inspect, PHONE, press, sees, showing, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster(1800);
@@ -121,6 +121,32 @@ test("on a small phone, the next button is in view", async () => {
   await button(list, "Cancel order").click();
   assert.ok(await isInView(button(list, "Yes, cancel it")));
   await inspect(shop, "wishes-small-phone");
+});
+
+test("on the smallest phone, the button that an order waits for is in view", async () => {
+  await stockTeapots(0);
+  const device = { ...PHONE, viewport: { width: 320, height: 568 } };
+  const choose = (shop) => withChallenge(shop).then(() => button(shop, "One more: Stoneware mug").click());
+  const { shop, list } = await order(choose, device);
+  const liesInFrame = (name) =>
+    button(list, name).evaluate((element) => {
+      scrollTo(0, 0);
+      return element.getBoundingClientRect().bottom <= innerHeight;
+    });
+
+  assert.ok(await liesInFrame("Confirm payment"));
+  await button(list, "Confirm payment").click();
+  await button(shop, "Yes, approve it").click();
+  assert.ok(await liesInFrame("Send me the rest"));
+});
+
+test("the focus returns to the order once its shopper has answered the bank", async () => {
+  const { shop, list } = await order(withChallenge);
+  await button(list, "Confirm payment").click();
+  await press(shop, button(shop, "Yes, approve it"));
+  await sees(list, "You were charged");
+
+  await until(() => list.locator("article").evaluate((card) => document.hasFocus() && document.activeElement === card));
 });
 
 test("a cancellation takes effect though the page's node and another die as it is sent", async () => {

@@ -20,6 +20,7 @@ export async function askShopper(need) {
     return "";
   }
   const { title, question, answers } = FORMS[need];
+  const opener = document.activeElement;
   const dialog = document.body.appendChild(document.createElement("dialog"));
   dialog.ariaLabel = title;
   render(
@@ -37,6 +38,8 @@ export async function askShopper(need) {
   return new Promise((resolve) =>
     dialog.addEventListener("close", () => {
       dialog.remove();
+      // A dialog gives the focus back by itself, but not to a frame.
+      opener.focus({ preventScroll: true });
       resolve(dialog.returnValue);
     }),
   );

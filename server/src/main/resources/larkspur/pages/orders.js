@@ -144,11 +144,13 @@ function aboutWish({ ask, trouble, underWay }) {
 function paying(order, needs) {
   const words = needs === "action" ? "Confirm payment" : "Use another card";
   const pay = (event) => {
-    // The button goes once the shopper has answered, and would take the focus with it.
-    event.target.closest("article").focus();
+    // The button goes once the shopper has answered. A frame forgets its focus while the shop's form has it.
+    const article = event.target.closest("article");
+    addEventListener("focus", () => article.focus({ preventScroll: true }), { once: true });
+    article.focus();
     askShop(needs, order);
   };
-  return html`<div><button class="filled busy" @click=${pay}>${words}</button></div>`;
+  return html`<div class="needed"><button class="filled busy" @click=${pay}>${words}</button></div>`;
 }
 
 /** The first button can slide under a click, so it only asks. It then stays, so that a second click there can't land on the answer. */
@@ -171,7 +173,7 @@ function offer(ask, order) {
       <button @click=${(event) => answer(event, false)}>No, go back</button>
       <button class="filled ${OFFERS[ask].tone}" @click=${(event) => answer(event, true)}>${OFFERS[ask].yes}</button>
     </div>`;
-  return html`<div><button aria-expanded=${open} @click=${() => show(order.id)}>${OFFERS[ask].button}</button></div>
+  return html`<div class=${ask === "accept" ? "needed" : ""}><button aria-expanded=${open} @click=${() => show(order.id)}>${OFFERS[ask].button}</button></div>
     ${open ? question : ""}`;
 }
 
