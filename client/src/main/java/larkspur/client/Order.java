@@ -36,6 +36,7 @@ public record Order(
         @Nullable Address shipTo,
         List<Shipment> shipments,
         List<Refund> refunds,
+        List<OwedRefund> owedRefunds,
         List<Wait> waits,
         List<PendingChange> pendingChanges,
         List<Action> actions,
@@ -123,6 +124,9 @@ public record Order(
      */
     public record Action(
             String verb, Instant at, String by, @Nullable String subject) {}
+
+    /** A refund that has failed, with the most that it still owes in minor units. */
+    public record OwedRefund(String id, long amount) {}
 
     /** A line for which the warehouse lacked units, with those that it had. */
     public record ShortLine(int line, int available) {}

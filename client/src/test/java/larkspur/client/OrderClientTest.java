@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -525,6 +526,31 @@ class OrderClientTest {
                     .until(() -> shop.place(FIRST, "key", TEAPOT) instanceof Placement.Accepted
                             && cluster.nodesSeen().getLast() == 3);
         }
+    }
+
+    @Test
+    void aRefundSaysWhetherItIsARetryOnlyIfItsCallerDoes() {
+        HttpResponse pending = HttpResponse.of(202, "application/json", "{\"id\":\"ref_2\"}".getBytes(UTF_8));
+        answer(pending, pending, pending);
+
+        client.refund(FIRST, "ord_1", "a", new NewRefund(5, List.of(), null, Map.of()));
+        client.refund(FIRST, "ord_1", "b", new NewRefund(5, List.of(), null, Map.of(), List.of()));
+        client.refund(FIRST, "ord_1", "c", new NewRefund(5, List.of(), null, Map.of(), List.of("ref_1")));
+
+        assertThat(cluster.seen)
+                .map(seen -> new String(seen.request().body(), UTF_8))
+                .containsExactly(
+                        "{\"amount\":5}", "{\"amount\":5,\"retry_of\":[]}", "{\"amount\":5,\"retry_of\":[\"ref_1\"]}");
+    }
+
+    @Test
+    void anOrderListsWhatItsFailedRefundsOwe() {
+        String owing = "{\"id\":\"ord_1\",\"owed_refunds\":[{\"id\":\"ref_1\",\"amount\":1250}]}";
+        answer(HttpResponse.of(200, "application/json", owing.getBytes(UTF_8)), order(200, 1, "confirmed"));
+
+        assertThat(client.read(FIRST, "ord_1").orElseThrow().owedRefunds())
+                .containsExactly(new Order.OwedRefund("ref_1", 1250));
+        assertThat(client.read(FIRST, "ord_2").orElseThrow().owedRefunds()).isEmpty();
     }
 
     private Placement place(String customer) {
