@@ -100,15 +100,39 @@ record RestorePoint(Chain chain, long segment, ChainState state) {
                 : latestBefore(state.hasBase() ? chain.folder().chain(base().getChain()) : chain, choice);
     }
 
+    /** Whether this base or an earlier one was begun before the group made any split from this one on. */
+    boolean hasBaseBefore(int split, Restore.Choice choice) throws IOException {
+        for (Optional<RestorePoint> each = Optional.of(this);
+                each.isPresent();
+                each = each.get().withoutItsBase(choice)) {
+            RestorePoint point = each.get();
+            try {
+                if (!point.state.hasBase()
+                        || point.stateBeforeBase().getChildrenMap().keySet().stream()
+                                .allMatch(child -> child < split)) {
+                    return true;
+                }
+            } catch (DamagedBackup _) {
+                // Only a replay can tell.
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private ChainState stateBeforeBase() throws IOException {
+        return chain.folder()
+                .chain(base().getChain())
+                .read(base().getFirstSegment() - 1)
+                .getState();
+    }
+
     /** The same state from the base before, which may be the parent's. */
     Optional<RestorePoint> fromEarlierBase() throws IOException {
         if (!state.hasBase()) {
             return Optional.empty();
         }
-        ChainState before = chain.folder()
-                .chain(base().getChain())
-                .read(base().getFirstSegment() - 1)
-                .getState();
+        ChainState before = stateBeforeBase();
         ChainState.Builder same = before.hasBase()
                 ? state.toBuilder().setBase(before.getBase())
                 : state.toBuilder().clearBase();

@@ -6,20 +6,25 @@ import static larkspur.simulation.BackupTest.turnOn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.api.Topology;
+import larkspur.archive.StoreAddress;
+import larkspur.backup.BackupSettings;
 import larkspur.backup.Restore;
 import larkspur.directory.GroupPlacements;
 import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -30,6 +35,7 @@ import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.Tap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** From its fork on, a shard exists that the map and the backup have yet to hear of. */
@@ -282,6 +288,47 @@ class NewShardTest {
                     .hasMessageContaining("orders-3");
 
             assertThat(stopsWithoutError(shop, node)).isFalse();
+        });
+    }
+
+    /** Shard 1 splits off shard 3, and shard 3 splits off shard 7. The store may have the lost shard's log, or nothing of it. */
+    @ParameterizedTest
+    @CsvSource({"4, 3, true", "4, 3, false", "4, 2, false", "8, 3, true", "8, 3, false"})
+    void skippingDamageRestoresAllButTheChildThatANewStoreLacks(int shards, int lost, boolean hasItsLog) {
+        Shop.run(plan(3, 2), Plant.NONE, shop -> {
+            shop.splitTo(shards);
+            List<Exchange> sold = shop.place(40);
+            if (hasItsLog) {
+                shop.world.backupStore.refuseBasesOf(group(lost));
+            } else {
+                shop.world.backupStore.refuse("/" + group(lost) + "/");
+            }
+            shop.world.fleet.setBackup(new BackupSettings(StoreAddress.ofFolder("/backup"), WEEK, false));
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            shop.idle(10);
+            List<String> skipped = new ArrayList<>();
+
+            shop.world.backups.restoreFromStore(
+                    new Restore.Choice(Optional.empty(), Long.MAX_VALUE, damage -> skipped.add(damage.getMessage())));
+            shop.world.backupStore.refuse();
+            shop.awaitRecovery();
+
+            assertThat(skipped)
+                    .filteredOn(line -> line.contains("restored empty"))
+                    .singleElement(STRING)
+                    .contains("shard " + lost);
+            assertWhole(
+                    shop,
+                    sold.stream()
+                            .filter(placing ->
+                                    new ShardMap(2, shards).shardOf(Buckets.of(placing.getCustomer())) != lost)
+                            .toList());
+            assertThat(shop.read(sold)).hasSameSizeAs(sold).anyMatch(SeenOrder::getBasketLost);
+            List<Exchange> later = shop.place(20);
+            shop.idle(15);
+            restore(shop, Restore.Choice.LATEST);
+            assertWhole(shop, later);
         });
     }
 
