@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
+import larkspur.archive.StoreProbe;
 import larkspur.client.IdempotencyKeys;
 import larkspur.transport.TlsTrouble;
 import larkspur.transport.Trust;
@@ -32,6 +33,9 @@ import tools.jackson.databind.node.MissingNode;
 /** The operator's HTTP client. Every node answers every request, so it goes on to the next when one can't. */
 final class Api {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    /** A node tries a new store out before it answers, and its refusal must not come too late. */
+    private static final Duration PATCH_TIMEOUT = TIMEOUT.plus(StoreProbe.LONGEST_TRIAL);
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     /** Longer than an election, during which a shard answers 503. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -113,7 +117,11 @@ final class Api {
             for (int tried = 0; tried < nodes.size(); tried++, Collections.rotate(nodes, -1)) {
                 URI node = nodes.getFirst();
                 try {
-                    var request = request(method, URI.create(node + path), body, TIMEOUT)
+                    var request = request(
+                                    method,
+                                    URI.create(node + path),
+                                    body,
+                                    method.equals("PATCH") ? PATCH_TIMEOUT : TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey)
                             .header(FENCING_TOKEN, "0");
                     var answer = send(request);

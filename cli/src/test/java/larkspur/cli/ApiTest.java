@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import larkspur.archive.StoreProbe;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ class ApiTest {
     private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     private String codeOf503 = "unavailable";
+    private Duration delay = Duration.ZERO;
 
     ApiTest() throws IOException {}
 
@@ -74,6 +77,13 @@ class ApiTest {
         assertThat(keys).hasSize(1);
     }
 
+    @Test
+    void aChangeOfSettingsOutwaitsTheTrialOfAStore() throws InterruptedException {
+        delay = StoreProbe.LONGEST_TRIAL;
+
+        assertThat(answering(202).patch("/v1/settings", "{}").has("id")).isTrue();
+    }
+
     private String bodyOf(int status) {
         return switch (status) {
             case 202 -> "{\"id\": \"cancel_1\"}";
@@ -91,10 +101,13 @@ class ApiTest {
                 tokens.add(exchange.getRequestHeaders().getFirst("Fencing-Token"));
                 exchange.getResponseHeaders().set("Fencing-Token", "7");
                 exchange.getRequestBody().readAllBytes();
+                Thread.sleep(delay);
                 if (status != HANG_UP) {
                     exchange.sendResponseHeaders(status, 0);
                     exchange.getResponseBody().write(bodyOf(status).getBytes(UTF_8));
                 }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
             }
         });
         proxy.start();

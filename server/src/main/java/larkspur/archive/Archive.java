@@ -170,6 +170,7 @@ public final class Archive {
                     .filter(_ -> label.getSettled());
         }
         try {
+            StoreProbe.requireOutsideDataFolders(address);
             ObjectStore store = setup.open().apply(address);
             List<String> ids = idsIn(store);
             if (label.getSettled() && !ids.contains(label.getId())) {

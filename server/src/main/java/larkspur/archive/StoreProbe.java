@@ -1,13 +1,17 @@
 package larkspur.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.platform.Loop;
 
 /** Tries a store out. One that can't list or delete would take files, and never lose erased data. */
@@ -31,6 +35,25 @@ public final class StoreProbe {
                 LONGEST_TRIAL,
                 () -> once.accept(Optional.of("it has not answered in %d s".formatted(LONGEST_TRIAL.toSeconds()))));
         return once;
+    }
+
+    /** Blocks, and throws if the place leads into any node's data folder, whether or not through links. It need not exist. */
+    public static void requireOutsideDataFolders(StoreAddress address) throws IOException {
+        Optional<Path> folder = dataFolderAround(address);
+        if (folder.isPresent()) {
+            throw new IOException(
+                    "it must be outside the data folder %s, which is lost with its node".formatted(folder.get()));
+        }
+    }
+
+    /** Blocks, for good on a mount that hangs. */
+    public static Optional<Path> dataFolderAround(StoreAddress address) throws IOException {
+        Path path = Path.of(address.place());
+        return path.isAbsolute()
+                ? Stream.iterate(path.toFile().getCanonicalFile().toPath(), Objects::nonNull, Path::getParent)
+                        .filter(folder -> Files.exists(folder.resolve("storage.lock")))
+                        .findFirst()
+                : Optional.empty();
     }
 
     /** Blocks, and throws unless a file can be written, read, listed and deleted. */

@@ -235,7 +235,7 @@ public final class Backup {
         if (!current.equals(segments)) {
             return;
         }
-        trials.tryHere(settings.store(), world.node(), objection -> {
+        trials.tryInUse(current, settings.store(), objection -> {
             if (current.equals(segments)) {
                 objection.ifPresent(cause -> {
                     current.complain("this node can't use %s: %s".formatted(settings.store(), cause));

@@ -28,6 +28,8 @@ final class PlaceTrials {
     /** A node that runs says at once that it is trying. One that is silent this long tries the place when it learns of it. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(2);
 
+    private static final Optional<String> UNOPENED = Optional.of("it can't be opened");
+
     private final NodeContext world;
     private final Backup.Setup setup;
     private final ClusterSecret secret;
@@ -43,18 +45,32 @@ final class PlaceTrials {
         world.network().listen(Topic.BACKUP, (from, bytes) -> receive(from, PlaceTrial.parseFrom(bytes)));
     }
 
-    /** Calls back once, with why this node can't use the place, if it can't. */
-    void tryHere(StoreAddress address, long nonce, Consumer<Optional<String>> then) {
+    /**
+     * Tries the place that is in use, on its own worker. That one reports a hang, and this does not call back meanwhile, since each further
+     * trial would hang too and keep its thread.
+     */
+    void tryInUse(StoreWorker worker, StoreAddress address, Consumer<Optional<String>> then) {
+        worker.run(
+                () -> objectionTo(() -> StoreProbe.checkForBackup(setup.open().apply(address), world.node())),
+                outcome -> then.accept(outcome.orElse(UNOPENED)));
+    }
+
+    /** Calls back once, with why this node can't go over to the place, if it can't. */
+    private void tryHere(StoreAddress address, Consumer<Optional<String>> then) {
+        long nonce = world.random().nextLong();
         StoreWorker trial = new StoreWorker(world.loop(), setup.segments().fresh(), "The backup's place can't be used");
         Consumer<Optional<String>> once = StoreProbe.timed(world.loop(), then);
         trial.run(
-                () -> objectionTo(address, nonce),
-                outcome -> once.accept(outcome.orElse(Optional.of("it can't be opened"))));
+                () -> objectionTo(() -> {
+                    StoreProbe.requireOutsideDataFolders(address);
+                    StoreProbe.checkForBackup(setup.open().apply(address), nonce);
+                }),
+                outcome -> once.accept(outcome.orElse(UNOPENED)));
     }
 
     /** The same for this node and then those of the others that are running. */
     void tryEverywhere(StoreAddress address, Collection<Integer> others, Consumer<Optional<String>> then) {
-        tryHere(address, world.random().nextLong(), objection -> {
+        tryHere(address, objection -> {
             if (objection.isPresent()) {
                 then.accept(objection);
             } else {
@@ -63,9 +79,9 @@ final class PlaceTrials {
         });
     }
 
-    private Optional<String> objectionTo(StoreAddress address, long nonce) {
+    private static Optional<String> objectionTo(StoreWorker.Task trial) {
         try {
-            StoreProbe.checkForBackup(setup.open().apply(address), nonce);
+            trial.run();
             return Optional.empty();
         } catch (FileSystemException e) {
             // Its message may be a bare path.
@@ -87,7 +103,7 @@ final class PlaceTrials {
                             .orElseThrow(() -> new InvalidProtocolBufferException("a place under another secret")));
             answers.put(id, PlaceTrial.newBuilder().setId(id).build());
             StoreAddress address = Places.addressOf(place);
-            tryHere(address, world.random().nextLong(), objection -> {
+            tryHere(address, objection -> {
                 answers.put(
                         id,
                         PlaceTrial.newBuilder()

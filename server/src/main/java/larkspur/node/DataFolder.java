@@ -9,8 +9,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.ClusterId;
@@ -61,17 +59,6 @@ public final class DataFolder {
         return folder.resolve(ClusterId.FILE).toFile().length() > 0
                 || hasEntry(folder.resolve("map"), _ -> true)
                 || LayoutFile.isOfEarlierRelease(folder);
-    }
-
-    /** The data folder of any node that the path leads into, whether or not through links. The path need not exist. */
-    static Optional<Path> around(Path path) {
-        try {
-            return Stream.iterate(path.toFile().getCanonicalFile().toPath(), Objects::nonNull, Path::getParent)
-                    .filter(folder -> Files.exists(folder.resolve("storage.lock")))
-                    .findFirst();
-        } catch (IOException e) {
-            throw new IllegalArgumentException(path + " can't be resolved: " + e.getMessage(), e);
-        }
     }
 
     /** Makes it the first folder of a new cluster, and returns that cluster's id. A node may be waiting on it. */

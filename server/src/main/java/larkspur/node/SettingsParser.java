@@ -241,7 +241,7 @@ record SettingsParser(
                 text.apply(options.accessKey()),
                 text.apply(options.secretKey()));
         // A place that another node has accepted must not make this one refuse every other change.
-        return isChanged(options.place()) ? flags.addressOutside(own.dataDir(), place) : flags.addressOf(place);
+        return isChanged(options.place()) ? flags.addressNotUnder(own.dataDir(), place) : flags.addressOf(place);
     }
 
     private boolean isChanged(ClusterOption option) {

@@ -2,6 +2,7 @@ package larkspur.node;
 
 import static larkspur.node.Checks.require;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreProbe;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,19 +50,32 @@ record StoreFlags(String flag, @Nullable URI endpoint, String region, String acc
                 place.strip(), endpoint.toString(), region.strip(), accessKey.strip(), secretKey.strip());
     }
 
-    StoreAddress addressOutside(Path dataDir, String place) {
+    /** Goes by the path's text alone, so it may be called on the loop. */
+    StoreAddress addressNotUnder(Path dataDir, String place) {
         StoreAddress address = addressOf(place);
         require(
                 !Path.of(address.place()).startsWith(dataDir.toAbsolutePath().normalize()),
                 "%s must be outside --data-dir, which is lost with this node",
                 flag);
-        if (Path.of(address.place()).isAbsolute()) {
-            unlessItHangs(() -> DataFolder.around(Path.of(address.place()))).ifPresent(folder -> {
-                throw new IllegalArgumentException(
-                        "%s must be outside the data folder %s, which is lost with its node".formatted(flag, folder));
-            });
-        }
         return address;
+    }
+
+    /** Also looks at the place, which can block for seconds. */
+    StoreAddress addressOutside(Path dataDir, String place) {
+        StoreAddress address = addressNotUnder(dataDir, place);
+        unlessItHangs(() -> dataFolderAround(address)).ifPresent(folder -> {
+            throw new IllegalArgumentException(
+                    "%s must be outside the data folder %s, which is lost with its node".formatted(flag, folder));
+        });
+        return address;
+    }
+
+    private static Optional<Path> dataFolderAround(StoreAddress address) {
+        try {
+            return StoreProbe.dataFolderAround(address);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(address + " can't be resolved: " + e.getMessage(), e);
+        }
     }
 
     /** Finds nothing on a dead mount, which must not keep a node from starting. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
@@ -27,6 +28,7 @@ import larkspur.archive.Archive;
 import larkspur.archive.ArchiveSettings;
 import larkspur.archive.Sizes;
 import larkspur.archive.StoreAddress;
+import larkspur.archive.StoreThreads;
 import larkspur.backup.Backup;
 import larkspur.backup.BackupSettings;
 import larkspur.directory.ClusterMap;
@@ -59,6 +61,12 @@ final class KeyedCluster {
 
     final Simulation simulation = new Simulation(1);
     ClusterSecret secret = ClusterSecret.of("secret");
+
+    /** No work on the archive's or the backup's store ever ends. */
+    boolean storesHang;
+
+    /** For each piece of that work, its node, on which it would keep a thread. */
+    final List<Integer> hungWork = new ArrayList<>();
 
     final MarkKeeper payment = new MarkKeeper();
     final MarkKeeper warehouse = new MarkKeeper();
@@ -245,9 +253,16 @@ final class KeyedCluster {
                 (kind, _, _) -> new ProviderConnector.Connection(
                         clientOf(kind == ProviderKind.PAYMENT ? payment : warehouse, process)),
                 new LoadSignals(Integer.MAX_VALUE, () -> false, () -> false),
-                new Archive.Setup(StoreAddress::open, Sizes.PRODUCTION, Runnable::run, Runnable::run),
+                new Archive.Setup(
+                        StoreAddress::open,
+                        Sizes.PRODUCTION,
+                        unlessHung(number, Runnable::run),
+                        unlessHung(number, Runnable::run)),
                 KafkaSink::new,
-                new Backup.Setup(StoreAddress::open, process.loop()::execute, process.loop()::execute));
+                new Backup.Setup(
+                        StoreAddress::open,
+                        unlessHung(number, process.loop()::execute),
+                        unlessHung(number, process.loop()::execute)));
         HttpApi api = new HttpApi(
                 process.loop(),
                 node.cluster(),
@@ -295,5 +310,15 @@ final class KeyedCluster {
                 .setUrl("http://node" + node + ".invalid:8080")
                 .setPeer("node" + node + ".invalid:8180")
                 .build();
+    }
+
+    private StoreThreads unlessHung(int node, Executor threads) {
+        return task -> {
+            if (storesHang) {
+                hungWork.add(node);
+            } else {
+                threads.execute(task);
+            }
+        };
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.storage.FileDisk;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -130,18 +132,48 @@ class SettingsEditorTest {
         }
     }
 
-    @Test
-    void aBackupInsideAnotherNodesDataFolderIsRefusedEvenThroughALink(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "archive"})
+    void aStoreInsideAnotherNodesDataFolderIsRefusedEvenThroughALink(String store, @TempDir Path dir)
+            throws IOException {
         Path folder = Files.createDirectories(dir.resolve("node-1/stores")).getParent();
         new FileDisk(folder).close();
         Path link = Files.createSymbolicLink(dir.resolve("link"), folder.resolve("stores"));
 
         for (Path place : List.of(folder, folder.resolve("new/backup"), link.resolve("backup"))) {
-            HttpResponse answer = cluster.changeSettings(0, "{'backup': '" + place + "'}");
+            HttpResponse answer = cluster.changeSettings(0, "{'%s': '%s'}".formatted(store, place));
 
             assertThat(answer.status()).isEqualTo(400);
-            assertThat(answer.text()).contains("backup must be outside the data folder " + folder.toRealPath());
+            assertThat(answer.text())
+                    .contains(store + " is refused: it must be outside the data folder " + folder.toRealPath());
         }
+    }
+
+    /** A look from the loop would find the data folder, and on a mount that hangs it would stop the node. */
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "archive"})
+    void onlyTheStoresThreadsLookAtANewPlace(String store, @TempDir Path dir) {
+        new FileDisk(dir).close();
+        cluster.storesHang = true;
+
+        HttpResponse answer = cluster.changeSettings(0, "{'%s': '%s'}".formatted(store, dir.resolve("new")));
+
+        assertThat(answer.text()).contains(store + " is refused: it has not answered in 20 s");
+    }
+
+    @Test
+    void aNodeThatStartsOnABackupThatHangsDoesNotKeepTryingIt(@TempDir Path dir) {
+        assertThat(cluster.changeSettings(0, "{'backup': '" + dir + "'}").status())
+                .isEqualTo(200);
+        cluster.storesHang = true;
+        cluster.start(2, KeyedCluster.FIRST_KEY);
+        cluster.run(300);
+        cluster.hungWork.clear();
+
+        cluster.run(300);
+
+        // Those that are left look for a new mount, and get rarer.
+        assertThat(Collections.frequency(cluster.hungWork, 2)).isBetween(1, 4);
     }
 
     @Test
