@@ -8,4 +8,6 @@
 
 **Fix.** The timer uses the same wait as the void's own tries, which ends with the budget. It costs nothing.
 
-**Test.** `HeldUpWaitsTest.renewalsThatWaitForTheirVoidsAreStuckAtTheEndOfTheirBudget`. The script is `renewal_in_an_outage.py` in `experiments/finds/0.7.0/record`.
+That alone passed its test, and left the tester's script failing at 38 s. With few orders, voids never count as down, but after 16 failures in a row their retries get a turn only now and then. The timer now counts that too, for a void that has itself failed.
+
+**Tests.** `HeldUpWaitsTest.renewalsThatWaitForTheirVoidsAreStuckAtTheEndOfTheirBudget` and `soAreReplaysWhoseOwnVoidsHaveFailed`. The script is `renewal_in_an_outage.py` in `experiments/finds/0.7.0/record`.

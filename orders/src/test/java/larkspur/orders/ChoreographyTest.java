@@ -179,7 +179,7 @@ class ChoreographyTest {
         }
 
         private void watch(Place step, boolean down) {
-            step.caller().watchFollowUps(piece -> Optional.of(piece.test(step)), _ -> down, BUDGET);
+            step.caller().watchFollowUps(piece -> Optional.of(piece.test(step)), _ -> down, _ -> down, BUDGET);
         }
 
         private void tick(Place step) {

@@ -45,7 +45,11 @@ class ReversalWaitTest {
             bench.elapsedMillis += 1000;
             bench.payment
                     .caller()
-                    .watchFollowUps(piece -> Optional.of(piece.test(bench.payment)), _ -> true, Duration.ofSeconds(1));
+                    .watchFollowUps(
+                            piece -> Optional.of(piece.test(bench.payment)),
+                            _ -> true,
+                            _ -> true,
+                            Duration.ofSeconds(1));
             bench.deliverAll();
         }
     }

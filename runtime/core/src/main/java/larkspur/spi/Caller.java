@@ -119,9 +119,14 @@ public interface Caller extends Service {
     /**
      * Called several times a second, since a follow-up that waits for a provider that is down is not tried, and so doesn't fail.
      *
+     * @param failsRetries whether the operation's retries fail without exception. They then get few turns too, even if it is not down
      * @return true to be called again sooner
      */
-    default boolean watchFollowUps(Transactions store, Predicate<Call.Operation> isDown, Duration budget) {
+    default boolean watchFollowUps(
+            Transactions store,
+            Predicate<Call.Operation> isDown,
+            Predicate<Call.Operation> failsRetries,
+            Duration budget) {
         return false;
     }
 

@@ -107,6 +107,34 @@ class HeldUpWaitsTest {
         });
     }
 
+    /** So few voids fail that they are retried slowly, and are not yet taken to be down for everyone. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 13})
+    void soAreReplaysWhoseOwnVoidsHaveFailed(int count) {
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(3), 20), Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
+            shop.takeDown(WAREHOUSE);
+            List<SeenOrder> orders = shop.place(count).stream()
+                    .map(placing -> placing.getOrders(0))
+                    .toList();
+            shop.idle(25);
+            shop.heal();
+            shop.idle(15);
+            shop.takeDown(PAYMENT);
+            for (SeenOrder order : orders) {
+                shop.intervene("replay", order);
+                shop.world.simulation.runFor(Duration.ofMillis(300));
+            }
+            shop.idle(20 + 3);
+
+            assertThat(orders.stream().map(shop::read))
+                    .extracting(SeenOrder::getStatus)
+                    .containsOnly("stuck");
+            shop.heal();
+            orders.forEach(order -> shop.intervene("cancel", order));
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"payment, PAYMENT", "stock, WAREHOUSE", "shipping, WAREHOUSE", "confirm, PAYMENT"})
     void aPassThatTheOtherProviderHasNotedOutlastsARestore(String before, Provider down) {
