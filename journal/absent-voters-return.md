@@ -42,9 +42,11 @@ The same goes while C is the learner and catches up. It then keeps the record it
 | A voter takes the news only from the learner | C hears it from S, which loses its disk and asks only A and B. A then hears it from C, and counts on a record that is gone |
 | C is struck out before any other learner is promoted | A and L are a majority of the new three, and B and C of the old |
 | The voter also has the return recorded for the membership that C holds | B tells only C that C is the learner, and dies. C has the longer log and may not stand |
+| A learner records only once it has passed its gate | It has lost its disk, and takes the word of a process that was replaced |
+| A start asks C if B has not heard of the absence | A and C have committed that change. B doesn't count S as a member, and so can't say that the S which answers has been replaced |
 | C is not named if it would crowd the voters | A shard that was founded with two nodes of one machine gets both back as voters |
 
-We first let any peer pass a record on, and had written that code when Spin found the fourth row. It found the sixth too. Seed 4096000000028 found the last.
+We first let any peer pass a record on, and had written that code when Spin found the fourth row. It found the sixth and the eighth too. Seed 4096000000028 found the last.
 
 We also weighed keeping C in the list of voters, and muting it. The directory, the hold and the health report would all have had to learn that a voter may not count. As it is, they see what they saw before.
 
@@ -76,6 +78,10 @@ The wait costs less than it seems to. A node that stays off after a power cut cl
 | 2 | A lost disk of A | 1.5 million | Holds |
 | 1 | A restart, and lost disks of A and S in turn | 3.6 million | Holds |
 | 1 | A twin of A | 0.09 million | Holds |
+| 2 | A lost disk of B or C | 2.2 million | Holds |
+| 2, and three terms | None | 2.0 million | Holds |
+| 3, and S may be sent entries and be promoted | None | 3.8 million | Holds |
 | 1 | A twin, and a second lost disk, of A and B | 3.8 million | Holds |
+| 1 | The same of A and S, B and S, A and C, or B and C | 1.5 to 6.8 million | Holds |
 
-All but the first begin with the stand-in's change already in the leader's log, and all store a hash of each state.
+All but the first begin with the stand-in's change already in the leader's log, and all store a hash of each state. All but the last were counted before the eighth part was added.

@@ -195,7 +195,7 @@ inline learnEpochIf(condition, x) {
   fi
 }
 #define meet(x, y) learnEpochIf(y == twin && !isFirstsTurn, x); learnEpochIf(x == twin && !isFirstsTurn, y);
-#define passEpochs(from, to) learnEpochIf(has(knowSecond, from) && has(members[known[from]] | membersOf(from), twin), to);
+#define passEpochs(from, to) learnEpochIf(has(knowSecond, from) && has(keepers(known[from]) | keepers(inForce[from]), twin), to);
 #else
 #define liveOn(x)
 #define isFirstOfTwo(x) false
@@ -333,6 +333,10 @@ inline findRequired(x) {
 #ifndef NO_ASKING_UNCOMMITTED
   required = required | askedBy(x, inForce[x]);
   for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> askedBy(x, reportedMembership(x, i)) : 0) }
+#endif
+#if defined(RETURNS) && !defined(NO_DOUBTING_AN_UNAWARE_VOTER)
+  /* A voter that has not heard of the absence did not commit it, and can't say whether the learner has been replaced. */
+  for (i : 0 .. N - 1) { required = required | (has(answered[x] & voters[known[x]], i) && reportedMembership(x, i) < known[x] -> absent[known[x]] : 0) }
 #endif
   required = required & ~only(x);
   missing = required & ~answered[x]

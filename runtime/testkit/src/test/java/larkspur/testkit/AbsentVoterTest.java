@@ -38,6 +38,8 @@ class AbsentVoterTest {
     /** No change of members reaches these. */
     private final Set<Integer> missesChanges = new HashSet<>();
 
+    private final Set<Integer> missesAnswers = new HashSet<>();
+
     private Assignment assignment = Assignment.founding(HOME);
 
     @BeforeEach
@@ -119,6 +121,20 @@ class AbsentVoterTest {
         assertThat(goesOn()).isTrue();
     }
 
+    /** The stand-in that answers might have been replaced by one that has recorded a return. */
+    @Test
+    void aStartAsksItWhileTheOtherVoterKnowsNothingOfTheStandIn() {
+        List.of(0, 1).forEach(cluster::kill);
+        cluster.disk(1).wipe();
+        missesAnswers.add(1);
+        List.of(0, 1).forEach(cluster::start);
+        assertThat(goesOn()).isFalse();
+        assertThat(cluster.stores(0).status().getFirst().waitingFor()).containsExactly(AWAY);
+
+        missesAnswers.clear();
+        assertThat(goesOn()).isTrue();
+    }
+
     @Test
     void theStandInAnswersForItAgainIfItFallsSilentAgain() {
         lagging.add(AWAY);
@@ -182,6 +198,9 @@ class AbsentVoterTest {
     private Machine tapped(Machine machine) {
         return machine.with(
                 new Tap(machine.network(), (to, _, message) -> {
+                    if (message instanceof Envelope envelope && missesAnswers.contains(to) && envelope.hasAnswer()) {
+                        return null;
+                    }
                     if (message instanceof Envelope envelope && missesChanges.contains(to) && hasChange(envelope)) {
                         return null;
                     }
