@@ -9,6 +9,6 @@ although that node's groups waited for their turns to move for up to `repair-aft
 
 **Fix.** A silent voter gets a stand-in unless a node that answers is about to have its place. The stand-ins ask `Mover` whether it would begin that repair now, and no longer guess at it. A draining node that is silent is repaired at once, without turns.
 
-**Tests.** `StandInGapsTest.aNodeRestartsAfterAZoneHasDiedInWhichItsGroupWasMoving` was an expected failure. `aNodeRestartsBesideOneThatDiedInItsDrainBeforeTheirGroupsHadTheirTurn` has the draining node.
+**Tests.** `StandInGapsTest.aNodeRestartsAfterAZoneHasDiedInWhichItsGroupWasMoving` was an expected failure. `DeathInADrainTest` has the draining node.
 
 **Cost.** If a draining node is down for over 3 s, all its remaining moves begin together. Each receiver still fetches one snapshot at a time.

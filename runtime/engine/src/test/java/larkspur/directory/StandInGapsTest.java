@@ -56,20 +56,6 @@ class StandInGapsTest {
         assertThat(isLed(moving, List.of(0, 2, 3, 5))).isTrue();
     }
 
-    @Test
-    void aNodeRestartsBesideOneThatDiedInItsDrainBeforeTheirGroupsHadTheirTurn() {
-        town.neverCaughtUp.add(SUCCESSOR);
-        DirectoryTest.drain(town, 0, LEAVING);
-        town.cluster.losePower(LEAVING);
-        town.run(6);
-
-        for (int restarted : List.of(3, 5)) {
-            town.cluster.losePower(restarted);
-            town.cluster.start(restarted);
-        }
-        assertThat(town.awaitCounting()).isLessThan(Duration.ofSeconds(3));
-    }
-
     /** Going on without it can lose an order. See journal/absent-voters-return.md. */
     @Test
     @ExpectedToFail(value = "A start needs the stand-in's answer", withExceptions = KnownFailure.class)

@@ -115,11 +115,13 @@ final class LossAtAStep implements Plant {
         awaitOrders(world, "after the loss in a " + change, change == Change.STAND_IN ? RETURN : FAILOVER);
 
         List<Integer> left = fleet.inService().stream().filter(fleet::isAlive).toList();
-        if (left.stream()
-                        .map(node -> fleet.profile(node).getMachine())
-                        .distinct()
-                        .count()
-                >= Layout.COPIES) {
+        // A stand-in needs a third machine that is to stay.
+        long machines = left.stream()
+                .filter(node -> world.caretaker.wishFor(node) == Caretaker.Wish.ACTIVE)
+                .map(node -> fleet.profile(node).getMachine())
+                .distinct()
+                .count();
+        if (machines >= Layout.COPIES) {
             world.simulation.runFor(STAND_INS);
             int restarted = dice.pick(left);
             boolean old = restarted < oldDisks.size() && dice.chance(0.5);
