@@ -56,41 +56,65 @@ Each row is one run. The first four were on a quiet machine, side by side with t
 `verify` passed after the run of `reads`, and was not run after the others. The later builds also have the work on leads, ticks and drains.
 We did not find out whether the bad run of `polls` came from the two shares or from the load. Refused reads are sent again, so a load that is nearly full may not recover from them.
 
-## Reads before more orders: a fix that is not in
+## Reads before more orders
 
-The queue hides an overload from `Admission` in two ways. Reads wait in a lane whose lag it does not feel, so it raises its limit while they are refused.
+The queue [hid an overload from `Admission`](bugs/overload-refuses-reads.md) in two ways. Reads wait in a lane whose lag it did not feel, so it raised its limit while they were refused.
 And it takes orders from its reserve until a lag reaches 3 s, which no lag in the queue ever does, since the queue refuses after 2 s.
 
-`experiments/brakes/reads-before-orders.patch` mends both. Its `ReadsBeforeOrdersTest` models a node that can take 2,000 orders a second, and offers it 5,000 for 20 s.
+`ReadsBeforeOrdersTest` models a node that can take 2,000 orders a second, and offers it 5,000 for 20 s.
 
 | Design | Result in the model |
 |---|---|
-| `Admission` feels only the orders' lane, as it does now | 70,901 reads were refused |
+| `Admission` feels only the orders' lane | 70,901 reads were refused |
 | It feels the reads' lane too | 58,107 were refused. The reserve lasted for about 15 s, since the queue held the lag at 2 s and slowed the intake |
-| **A read that has waited for 1.25 s also ends the reserve** | None was refused. Reads waited for 1.4 s at the surge and for about 120 ms afterwards, and 1,960 orders a second were taken |
+| A read that has waited for 1.25 s also ends the reserve | None was refused. Reads waited for 1.4 s at the surge and for about 120 ms afterwards |
 | That, with no exception for crowds | A crowd of reads turned 7,275 to 9,322 of 20,000 orders away |
+| That, with the exception, and a read's lag counts a quarter | None was refused, but reads waited for up to 746 ms, where the test allows 600 |
+| **The same with a third** | It passes |
 
-In the patch, reads count as a crowd and brake nothing if there are over ten for each order taken, if they take over half of the loop's time, or if another route has waited longer.
+Reads count as a crowd and brake nothing if there are over ten for each order taken, if they take over half of the loop's time, or if another route has waited longer.
 
-**On real processes it was not clearly better.** Each row is one pair of runs side by side, of one barely warm node on half a core. The machine was several times as slow as usual, the load's cores were full, and `verify` was not run.
+### On real processes
 
-| Offered a second | Figure | Without the patch | With it |
-|---|---|---|---|
-| 5,000, 9,000 and then 1,000 orders | Accepted a second | 786, 563 and 676 | **228, 495 and 286** |
-| | In doubt, and the backlog at the end | 79,372 and 5,594 | 6,353 and 369 |
-| | The worst second's read p99 | 29.4 s | 15.6 s |
-| 2,000 orders, in two spans | Accepted a second | 1,208 and 1,879 | **414 and 1,361** |
-| | In doubt, and the backlog at the end | 0 and 5,168 | 0 and 406 |
-| | The worst second's read p99 | 3.1 and 11.4 s | 5.9 and 2.9 s |
-| 1,000 orders, and a large crowd of reads | Accepted a second, and in doubt | 326 and 1,309 | 467 and 0 |
+`experiments/brakes/round` played each pair side by side on a quiet guest with 32 cores, four clusters at a time. *Before* is 38f3cfa53. In `thirds`, three nodes with a third of a core each are offered 10,000 and then 16,000 orders a second. In `overload`, half cores are offered 14,000 and then 32,000.
+The load had five cores. In `overload` it was 22 to 680 ms late at its p99, so those figures are only an indication.
 
-It does what it is meant to, but it finished only about half to two thirds as many orders. We did not find out whether that is the patch or the machine. Ending the reserve may leave a cold node at its floor for too long.
-Play `overload`, `polls`, `reads` and `cold` with it on a quiet machine before taking it in. The bad run of `polls` is still unexplained.
+| Sale | Figure | Before | A read's lag counts in full | Before | **It counts a third** |
+|---|---|---|---|---|---|
+| `thirds` | Accepted a second, of 10,000 | 8,138; 7,785; 6,856; 10,000; 7,449; 9,094 | 5,782; 7,224; 6,477; 8,342; 7,278; 8,676 | 7,056; 7,251; 6,991 | 6,710; 6,410; 7,001 |
+| | Of 16,000 | 10,843; 10,570; 11,580; 14,520; 10,905; 13,648 | 8,819; 9,793; 9,570; 13,279; 8,079; 12,767 | 9,986; 10,406; 11,333 | 9,435; 8,650; 9,919 |
+| | The worst second's read p99, in s | 2.8; 1.9; 2.0; 0.7; 1.1; 1.3 | 4.1; 0.9; 1.5; 0.8; 0.8; 0.6 | 3.1; 1.2; 1.5 | 2.8; 2.3; 1.2 |
+| | In doubt | 0; 0; 524; 0; 0; 0 | 73; 0; 0; 0; 0; 0 | 0; 0; 0 | 0; **590**; 0 |
+| `overload` | Accepted a second, of 14,000 | 9,974; 12,122; 12,879 | **8,038; 9,326; 9,865** | 8,239; 10,348; 10,575 | 8,261; 10,966; 11,110 |
+| | Of 32,000 | 12,310; 13,339; 11,120 | 12,831; 12,665; 11,701 | 10,105; 10,669; 11,779 | 9,856; 11,241; 11,108 |
+| | The worst second's read p99, in s | **16.1; 11.5**; 1.2 | **19.1**; 5.7; 1.8 | **14.6**; 2.6; 1.4 | 6.3; 1.7; 1.5 |
+| | In doubt | 0; 0; 0 | 730; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+
+The full lag turned away a fifth more orders than `overload` needed, and once a sixth of a sale that the old build carried whole. A third costs nothing that shows in `overload`, and up to 17% in `thirds`.
+**The regression shows only in some runs,** all with the load's own cores about 90% busy or more: four of the old rule's 17, and none of the new rule's six. So the model shows the cure more clearly than these runs do.
+In one of those four the queues refused 55,757 reads, while the cluster beside it, which felt the reads' lag, refused none and accepted as many orders.
+
+Orders were in doubt only in runs in which a lead moved, under either rule. We did not trace that.
+`verify` passed after one run of each sale with the full lag, and was not run with a third. One pair each of `reads` and `cold` showed no loss.
+With the full lag, stalls of 1 and 2 s on a half core at 3,000 orders a second turned nobody away in three runs.
+
+**The bad run of `polls` came with a full load.** With three cores for the load, it left 8,726 orders unplaced, and release 0.6.0 left 17,653 in doubt. With seven, both placed all, and the worst second's read p99 was 326 and 201 ms, and 232 with the full lag.
+
+### What else was tried
+
+`experiments/brakes/door-and-slices.patch` has these as switches, against 38f3cfa53.
+
+| Variant | Result |
+|---|---|
+| Orders are judged before they wait, and those that wait count against the credit | The queue then refuses hardly any, but no more were settled. Beside a crowd of reads 2,131 and 6,765 orders were not placed, against 186 to 1,903 |
+| A slice may last 100 ms, since on a slow core reading starves serving | A crowd of reads got 20,698 answers a second, against 15,187. That run also had two moves of a lead and three orders in doubt, so it needs more runs |
+| That, and a slice is as long as the pause before it | Beside a crowd of reads, 7,684 orders were in doubt |
 
 ## What is left
 
 - **A refusal is not cheap enough.** By the first row above it costs about 5 µs and a read about 25, so a crowd of reads at several times the capacity gets far less than 80% of a full node's answers. In a profile, Netty's decoding of HPACK was a quarter of the reading and refusing.
-- **An overload of orders now delays the reads of accepted ones,** also with equal shares, as the last row shows. The section above has two causes and a patch.
+- **A node that can't read all that comes leaves orders undecided,** whatever it admits. Its sockets fell 11 s behind in one such run. In `deep`, a twelfth of a core left 35,000 of 120,000 in doubt before the change and 46,000 with the full lag in one pair, and none in two others.
+  In `tenfold`, release 0.6.0 and every variant left two thirds or more in doubt. Only a cheaper refusal would help.
 - A lane is charged only for the time that a request takes at once. Reads from disk on other threads are not counted.
 - Shoppers' reads share a lane with a crowd of reads, and are refused as often.
 - The rates of the crowds in `bench/spikes` are not calibrated on a quiet machine, and nginx was not tried.

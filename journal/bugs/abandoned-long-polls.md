@@ -11,4 +11,6 @@ Dropping the poll would save one read. But each closed tab would then count as a
 
 **Tests.** `ReadFloodTest.aLongPollWhoseCallerHangsUpGivesItsMemoryBack` and `SagaTest.aForwardedRequestWhoseWaitIsEndedIsAnsweredAtOnce`.
 
+**Afterwards,** `abandoned_polls_stay.py` passed on a saturated machine. No poll got `overloaded`, but 52 of 120 got `unavailable` in the first 7 s, beside a collection of 2.3 s.
+
 **Cost.** The read that would have come at the wait's end comes earlier, and a forwarded one costs a small message. If that is lost, or the leader still runs release 0.6.0, the poll keeps its place as before.
