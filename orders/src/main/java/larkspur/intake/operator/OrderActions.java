@@ -1,6 +1,8 @@
 package larkspur.intake.operator;
 
+import java.util.List;
 import java.util.Optional;
+import larkspur.events.CardKeys;
 import larkspur.events.Steps;
 import larkspur.events.v1.Step;
 import larkspur.intake.changes.Wishes;
@@ -34,7 +36,11 @@ public final class OrderActions {
         Request request = attempt.request();
         Action keyed = ActionKeys.request(verb, name, request.getActionKey());
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
-        boolean repeated = ActionKeys.has(tx, keyed) || mayHaveLostItsKey(tx, keyed, order);
+        boolean repeated = ActionKeys.has(tx, keyed)
+                || mayHaveLostItsKey(tx, keyed, order)
+                || order.filter(found -> !found.hasParkedCapture()
+                                && repeatsItsCard(request, found.state().waits.getReplayedCardsList()))
+                        .isPresent();
         if (order.isEmpty()) {
             Reply.Builder elsewhere = Storefront.notHere(tx, name);
             // An archived order accepts a plain replay, and refuses all else.
@@ -92,6 +98,14 @@ public final class OrderActions {
                 && keyed.getKey() != 0
                 && tx.timeline() > 0
                 && order.map(StoredOrder::letterCount).orElse(0) == 0;
+    }
+
+    /** Recovery brings a replay's new card back without its key too. While the capture is parked, the same card may be meant anew. */
+    public static boolean repeatsItsCard(Request request, List<String> replayedCards) {
+        return !replayedCards.isEmpty()
+                && request.getActionKey() != 0
+                && !request.getPaymentToken().isEmpty()
+                && replayedCards.contains(CardKeys.nameOf(request.getPaymentToken()));
     }
 
     /** A request that has made its wish only waits for the note. Made again, it could dismiss a dead letter that nobody has seen. */

@@ -24,7 +24,7 @@ public final class ErasedParts {
     }
 
     public static WaitList removedFrom(WaitList list) {
-        WaitList.Builder erased = list.toBuilder();
+        WaitList.Builder erased = list.toBuilder().clearReplayedCards();
         if (list.hasAmendment()) {
             erased.setAmendment(removedFrom(list.getAmendment()));
         }

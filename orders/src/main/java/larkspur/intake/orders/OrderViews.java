@@ -49,7 +49,9 @@ public final class OrderViews {
             view.addAllShipments(state.shipments);
         }
         if (state.hasWaitList()) {
-            view.addAllWaits(WaitLists.shown(state.waits)).addAllLostPasses(state.waits.getLostPassesList());
+            view.addAllWaits(WaitLists.shown(state.waits))
+                    .addAllLostPasses(state.waits.getLostPassesList())
+                    .addAllReplayedCards(state.waits.getReplayedCardsList());
             if (state.waits.hasAmendment()) {
                 view.setAmendment(state.waits.getAmendment());
             }

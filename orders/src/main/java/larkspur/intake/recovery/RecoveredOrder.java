@@ -137,6 +137,7 @@ final class RecoveredOrder {
                         && RecoveredWaits.canGoOn(order, ledger));
         if (order.status() == Status.CONFIRMED) {
             recoverCapture();
+            keepReplayedCards();
         } else if (order.state().isFinal()) {
             undo();
         } else if (toCancel) {
@@ -238,6 +239,19 @@ final class RecoveredOrder {
             parkCapture(Reason.PROVIDER_REFUSED, Holds.LAPSED);
         } else {
             awaitCapture();
+        }
+    }
+
+    /** The keys of those replays may be lost, so their repeats are known by their cards. */
+    private void keepReplayedCards() {
+        List<String> cards = ledger.replayedCards();
+        if (!cards.isEmpty()
+                && !stored.erased
+                && Feature.RECORDED_OUTCOMES.isOnAt(order.tx().clusterVersion())) {
+            order.change(state -> state.waits = state.waits.toBuilder()
+                    .clearReplayedCards()
+                    .addAllReplayedCards(cards)
+                    .build());
         }
     }
 

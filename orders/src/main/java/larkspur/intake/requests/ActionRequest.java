@@ -32,7 +32,7 @@ record ActionRequest(Request request, Verb verb, OrderName order) implements Ord
 
     @Override
     public Optional<Reply.Builder> answerArchived(Order archived, boolean repeated) {
-        if (repeated) {
+        if (repeated || OrderActions.repeatsItsCard(request, archived.getReplayedCardsList())) {
             return Optional.of(Wishes.outcome(verb, archived).setRepeated(true));
         }
         if (!request.getPaymentToken().isEmpty()) {

@@ -199,6 +199,36 @@ class WrongAfterARestoreTest {
         });
     }
 
+    @Test
+    void theRepeatOfAReplayWithANewCardIsTakenThoughARestoreHasLostItsKey() {
+        Shop shop = new Shop(new World(1, SMALL, Plant.NONE));
+        shop.awaitNodes();
+        SeenOrder order = shop.placeHeldUpBy("refuse capture");
+        shop.world.recoveries.leaveParked();
+        shop.restore(shop.world.backups.take());
+        Backups.Copy parked = shop.world.backups.take();
+        shop.awaitNodes();
+        assertThat(takesReplay(shop, order, "first", "tok_new")).isTrue();
+
+        shop.restore(parked);
+
+        assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        assertThat(takesReplay(shop, order, "first", "tok_new")).isTrue();
+        assertThat(takesReplay(shop, order, "second", "tok_other")).isFalse();
+        assertThat(shop.executed()).containsOnlyOnce("capture");
+    }
+
+    private static boolean takesReplay(Shop shop, SeenOrder order, String key, String card) {
+        List<Boolean> taken = new ArrayList<>();
+        shop.world.clients.startJob(
+                Clients.pathOf(order) + "/replay",
+                "{\"payment_token\":\"" + card + "\"}",
+                key,
+                answer -> taken.add(answer != null));
+        shop.idle(10);
+        return taken.getFirst();
+    }
+
     /** The order may go on waiting, or be parked until an operator replays it. */
     @Test
     void anOrderWhoseShopperHasATryAndTimeLeftIsNotRejected() {
