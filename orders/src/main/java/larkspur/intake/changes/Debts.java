@@ -27,8 +27,17 @@ final class Debts {
     }
 
     /** For a refund that is only inferred to be a retry. It pays the likely debts, unless a later one shows that it was for others. */
-    void payLikely(long amount, List<String> likely, List<String> possible) {
-        take(new Payment(payments++, possible), amount, likely);
+    void payLikely(long amount, List<String> likely, List<String> possible, Map<String, Long> partsForItsLine) {
+        Payment payment = new Payment(payments++, possible);
+        long left = amount;
+        // A debt may be for other lines too, whose refunds are still to come. So each first gets only its part for this
+        // line.
+        for (String debt : exactFirst(likely, amount)) {
+            long taken = take(payment, Math.min(left, partsForItsLine.getOrDefault(debt, 0L)), List.of(debt));
+            partsForItsLine.merge(debt, -taken, Long::sum);
+            left -= taken;
+        }
+        take(payment, left, likely);
     }
 
     /** For a retry, which was taken only since its debts were owed. So if they look paid, an earlier refund was for other debts. */
@@ -59,12 +68,15 @@ final class Debts {
         return freed;
     }
 
-    /** A debt of just that amount goes first. */
+    private List<String> exactFirst(List<String> debts, long amount) {
+        return debts.stream()
+                .sorted(Comparator.comparing(id -> open.getOrDefault(id, 0L) != amount))
+                .toList();
+    }
+
     private long take(Payment payment, long amount, List<String> debts) {
         long left = amount;
-        for (String debt : debts.stream()
-                .sorted(Comparator.comparing(id -> open.getOrDefault(id, 0L) != amount))
-                .toList()) {
+        for (String debt : exactFirst(debts, amount)) {
             long taken = Math.min(left, open.getOrDefault(debt, 0L));
             if (taken > 0) {
                 open.merge(debt, -taken, Long::sum);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.LineUnits;
@@ -44,12 +45,19 @@ public final class OwedRefunds {
         }
         RefundedUnits families = new RefundedUnits(refunds);
         Map<Integer, List<Refund>> failedByLine = new HashMap<>();
+        Map<Integer, Map<String, Long>> partsByLine = new HashMap<>();
         for (Refund refund : byTime) {
             List<String> retried = refund.getRetryOf().getIdsList();
             if (retried.isEmpty()) {
-                sharesNamedAgain(refund, named, ordered)
-                        .forEach(
-                                (line, share) -> pay(debts, refund, share, failedByLine.getOrDefault(line, List.of())));
+                // Only the units that earlier refunds must have named too can pay a debt.
+                IntToLongFunction unnamed = line -> Math.max(0, ordered.quantity(line) - named.getOrDefault(line, 0L));
+                sharesOf(refund, unnamed, ordered)
+                        .forEach((line, share) -> pay(
+                                debts,
+                                refund,
+                                share,
+                                failedByLine.getOrDefault(line, List.of()),
+                                partsByLine.getOrDefault(line, Map.of())));
                 refund.getLinesList()
                         .forEach(units -> named.merge(units.getLine(), (long) units.getQuantity(), Long::sum));
             } else {
@@ -58,10 +66,13 @@ public final class OwedRefunds {
                         debts.open().keySet().stream().filter(retried::contains).toList());
             }
             if (refund.getStatus() == Refund.Status.FAILED) {
-                families.linesOf(refund)
-                        .forEach(line -> failedByLine
-                                .computeIfAbsent(line, _ -> new ArrayList<>())
-                                .add(refund));
+                Map<Integer, Long> parts = sharesOf(refund, _ -> 0, ordered);
+                for (int line : families.linesOf(refund)) {
+                    failedByLine.computeIfAbsent(line, _ -> new ArrayList<>()).add(refund);
+                    partsByLine
+                            .computeIfAbsent(line, _ -> new HashMap<>())
+                            .put(refund.getId(), parts.getOrDefault(line, refund.getAmount()));
+                }
             }
         }
         Map<String, Long> owed = new LinkedHashMap<>();
@@ -79,21 +90,21 @@ public final class OwedRefunds {
         return of(refunds, order.state().total, () -> Amendments.basketOf(order));
     }
 
-    private static void pay(Debts debts, Refund later, long amount, List<Refund> failed) {
+    private static void pay(Debts debts, Refund later, long amount, List<Refund> failed, Map<String, Long> parts) {
         List<String> possible = failed.stream().map(Refund::getId).toList();
         // A refund that came back only later was not meant, if another was owed by then.
         List<String> likely = failed.stream()
                 .filter(each -> debts.open().getOrDefault(each.getId(), 0L) > 0 && hadFailedBefore(each, later))
                 .map(Refund::getId)
                 .toList();
-        debts.payLikely(amount, likely.isEmpty() ? possible : likely, possible);
+        debts.payLikely(amount, likely.isEmpty() ? possible : likely, possible, parts);
     }
 
     /**
-     * By line, the part of a refund's amount that falls on units which earlier refunds must have named too. The units share the amount by
-     * their prices. Of lines that a restore has lost, nothing is known.
+     * By line, the part of a refund's amount that falls on its units, without so many of each line. The units share the amount by their
+     * prices. Of lines that a restore has lost, nothing is known.
      */
-    private static Map<Integer, Long> sharesNamedAgain(Refund refund, Map<Integer, Long> named, PackedBasket ordered) {
+    private static Map<Integer, Long> sharesOf(Refund refund, IntToLongFunction without, PackedBasket ordered) {
         if (refund.getLinesList().stream().anyMatch(units -> units.getLine() >= ordered.lines())) {
             return Map.of();
         }
@@ -105,10 +116,10 @@ public final class OwedRefunds {
         long shared = 0;
         for (LineUnits units : refund.getLinesList()) {
             int line = units.getLine();
-            long unnamed = Math.max(0, ordered.quantity(line) - named.getOrDefault(line, 0L));
-            if (units.getQuantity() > unnamed) {
+            long counted = units.getQuantity() - without.applyAsLong(line);
+            if (counted > 0) {
                 // Only the running sum is rounded, so that no cent is lost between the lines.
-                worth += worthOf(line, units.getQuantity() - unnamed, ordered);
+                worth += worthOf(line, counted, ordered);
                 long share = Math.round(refund.getAmount() * (worth / whole)) - shared;
                 shares.put(line, share);
                 shared += share;

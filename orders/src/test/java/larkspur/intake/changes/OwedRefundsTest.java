@@ -181,6 +181,20 @@ class OwedRefundsTest {
     }
 
     @Test
+    void aRefundOfOneLineLeavesADebtItsPartForAnother() {
+        Refund bothMugs = refund(3, REFUNDED, 100).toBuilder()
+                .addLines(LineUnits.newBuilder().setLine(ONE_OF_TWO_MUGS).setQuantity(2))
+                .build();
+
+        assertThat(owed(
+                        refund(1, FAILED, 100, TEAPOT, ONE_OF_TWO_MUGS),
+                        refund(2, FAILED, 50, ONE_OF_TWO_MUGS),
+                        bothMugs,
+                        refund(4, REFUNDED, 50, TEAPOT)))
+                .isEmpty();
+    }
+
+    @Test
     void aRetryCountsThoughARecoveryListsItFirst() {
         assertThat(owed(refund(2, REFUNDED, 40, TEAPOT), refund(1, FAILED, 40, TEAPOT)))
                 .isEmpty();
