@@ -1196,12 +1196,12 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 
 ## Tests that demanded speed
 
-[A slow host failed these](bugs/tests-that-demanded-speed.md), or could have. Only their author has read the changes so far. No seed, rate, workload or fault changed.
+[A slow host failed these](bugs/tests-that-demanded-speed.md), or could have. A second model read the changes, and had four of them tightened. Nobody else has read those tightenings. No seed, rate, workload or fault changed.
 
 | Test | It demanded | It now demands |
 |---|---|---|
-| `tests/upgrade/test`: the sale | That 99% of all orders were accepted | That every shard accepts a new order while each of the ten or more restarts has its node away, and that no order is refused, skipped or answered with an error. So a stall of some seconds at a restart is no longer noticed, unless `SPARE_CPU=1` asks for the 99% too |
-| The same: `down` | That it succeeded | That the backup has caught up before it, and that the restore loses nothing. Its one complaint about the backup is allowed, except with `SPARE_CPU=1` |
+| `tests/upgrade/test`: the sale | That 99% of all orders were accepted | That every shard accepts a new order while each of the ten or more restarts has its node away, and that no order is refused, skipped or answered with an error. The loads that kept their own schedule may leave 1% of all orders undecided, and all loads together 20%. The worst starved run left 5.6%. With `SPARE_CPU=1` the 1% holds for every load |
+| The same: `down` | That it succeeded | That the backup has caught up before it, and that the restore loses nothing. Its one complaint about the backup is allowed, which is [an open bug](open-bugs.md). With `SPARE_CPU=1` the test neither waits nor allows that |
 | The same: the refusals | The right words at the first try, or within 60 s | The right words within five minutes, and a failure at every try. A success with those words passed before |
 | The same: the raise, and the counts after the restore | The right answer at the first try | The same answer within five minutes |
 | The same: the adapters' roll | It ran only from cluster version 5, and the last release has 6 | It is gone |
@@ -1209,6 +1209,6 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 | `demo` and `chaos`: [the record of faults](bugs/demo-fails-on-a-busy-machine.md) | That no order read `delayed` before the first fault, and that a reason showed within 3 s while no node was at fault | The same, if the load kept its own schedule, and except in the cold start. Otherwise `verify` judges as after any `load`. **On a busy machine that is weaker,** and the limit is 13 s |
 | `Run.PATIENCE` | 5 minutes for any wait | 10 minutes |
 | `FeedIT`: the kills | That the load had nine tenths of its orders accepted, and still ran when the broker died | The same counts of orders and events. Once the load has ended, the test places the missing orders itself |
-| `FeedIT`: a recovered order's numbers | Exactly one jump | Any further jump must be an `order.stuck` that follows another. A starved run had such a pair, from timelines 1 and 2. A new leader begins a recovery again, which would explain it, but that run kept no logs |
+| `FeedIT`: a recovered order's numbers | Exactly one jump | Any further jump must be an `order.stuck` that follows another, and is of a later timeline. A starved run had such a pair, from timelines 1 and 2. A new leader begins a recovery again, which would explain it, but that run kept no logs |
 | `BackupIT`: the settings | That a stop right after a recovery finished the new base in seconds | The same stop, after the base is there |
 | `TracesIT`, `WaitsIT`, `WebhookIT` | An order, or a count, at the first try | An undecided order is repeated under its key, and the count is that of the answer which showed the cluster at rest |

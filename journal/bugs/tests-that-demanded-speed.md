@@ -17,6 +17,6 @@ No run hung after the disk was rolled back.
 
 **Linux shares the CPU between sessions first,** if `sched_autogroup_enabled` is 1. Each node has a session of its own, while all of CI's commands shared one. Beside four busy sessions on each core, `larkspur --version` took over 20 s from a shared session and 10 s from its own.
 
-**It cost** the demand for 99% in CI. `SPARE_CPU=1` brings that back, and the demand that `down` succeeds. [The changes to the tests](../changed-tests.md#tests-that-demanded-speed) are listed for a second reader.
+**It cost** the demand for 99% while the load itself is late, when 80% is enough. `SPARE_CPU=1` brings that back, and the demand that `down` succeeds. [The changes to the tests](../changed-tests.md#tests-that-demanded-speed) are listed for a second reader.
 
 **What is left.** On a starved machine, `down` can report a backup as incomplete that lacks nothing. The outside check's `smoke` failed once on a core that it shared with five clusters, since no erasure succeeded and so one promise had no evidence. That run also left out its last fault, since the nodes took over 60 s to be ready, and `smoke` does not count that as a failure.

@@ -35,6 +35,9 @@ class FeedIT {
     private static final int SECONDS = Integer.getInteger("feed.seconds", 10);
     private static final String TRACE = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
     private static final int JUMP = 1_000_000_000;
+    /** After a jump, the bits above these tell the recovery that an event's number is from. */
+    private static final int TIMELINE_SHIFT = 19;
+
     private static final String TOPIC = "larkspur.orders";
     private static final String KEY = "a-clients-idempotency-key";
 
@@ -378,7 +381,7 @@ class FeedIT {
                 boolean jumps = record.key().equals(recovered) && last < JUMP && sequence > JUMP;
                 // A leader that takes a recovery over begins it again, and so says once more that the order is stuck.
                 boolean jumpsAgain = last > JUMP
-                        && sequence > last + 1
+                        && (sequence >> TIMELINE_SHIFT) > (last >> TIMELINE_SHIFT)
                         && name.equals("order_stuck")
                         && story.getLast().getType().equals(event.getType());
                 if (jumpsAgain) {

@@ -131,7 +131,7 @@ final class Storefront {
         return answer;
     }
 
-    private static boolean isDecided(HttpResponse<String> answer) {
+    static boolean isDecided(HttpResponse<String> answer) {
         return answer.statusCode() != 503
                 || Json.MAPPER.readTree(answer.body()).path("code").asString().endsWith("_full");
     }

@@ -170,8 +170,7 @@ class TracesIT {
                         {"lines": [{"sku": "MUG", "quantity": 1, "unit_price": 900}], "currency": "USD", "payment_token": "%s",
                          "ship_to": {"name": "A", "line1": "1 High Street", "city": "Springfield", "country": "US"}}""".formatted(token)))
                 .build();
-        return Storefront.body(
-                await().atMost(Run.PATIENCE).until(() -> send(request), answer -> answer.statusCode() != 503), 202);
+        return Storefront.body(await().atMost(Run.PATIENCE).until(() -> send(request), Storefront::isDecided), 202);
     }
 
     private static String logs(TestCluster cluster) throws IOException {

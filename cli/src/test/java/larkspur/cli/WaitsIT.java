@@ -108,7 +108,9 @@ class WaitsIT {
                         Address.of("A. Shopper", "1 High Street", "Springfield", "12345", "US"))
                 .withWaits(WaitTerms.of("fraud", WaitTerms.Before.STOCK, Duration.ofDays(1), WaitTerms.Then.CANCEL));
         Placement placed = await().atMost(Run.PATIENCE)
-                .until(() -> shop.place("ada", "key-" + price, order), Placement.Accepted.class::isInstance);
+                .until(
+                        () -> shop.place("ada", "key-" + price, order),
+                        answer -> !(answer instanceof Placement.Undecided));
         return ((Placement.Accepted) placed).order();
     }
 
