@@ -67,6 +67,19 @@ Again they say what they say at any restart beside a stand-in. That is `-DNO_ASK
 
 The wait costs less than it seems to. A node that stays off after a power cut closes the shards that it holds in any design, so an operator must start it on an empty folder anyway. That opens these shards too.
 
+## New seeds, and what they left open
+
+300 seeds from 4096000001000 passed. Of 400 from 8192000001000, which lose a machine or a zone at one step of a change, four failed. In the others, every shard took an order within 3 s of the loss, or of the silent node's return.
+
+| Seeds, by their last digits | Cause |
+|---|---|
+| 1165, 1311 | **Open.** B dies in the moment at which the leader appends the stand-in's change. S has not passed its gate and now never does, so it records nothing, and A and C wait for B. S also deleted its replica when the map took the target back |
+| 1265 | **Open.** The only third machine is still being drained, and only active nodes are chosen as stand-ins |
+| 1172 | The script was wrong. That machine had been drained already, which leaves a cluster of three |
+
+The first needs three changes, which were not built. The leader appends the change only once S has heard from both voters. S then records without waiting for C. And S keeps its replica while a peer's log names it.
+The second of those held in Spin with a lost disk of A, in 4.3 million states. Its search with a twin was not finished.
+
 ## The model
 
 `tests/models/check.sh returns` plays `membership.pml` with four nodes and two terms. A term's first entry stands for its writes.

@@ -1212,3 +1212,11 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 | `FeedIT`: a recovered order's numbers | Exactly one jump | Any further jump must be an `order.stuck` that follows another, and is of a later timeline. A starved run had such a pair, from timelines 1 and 2. A new leader begins a recovery again, which would explain it, but that run kept no logs |
 | `BackupIT`: the settings | That a stop right after a recovery finished the new base in seconds | The same stop, after the base is there |
 | `TracesIT`, `WaitsIT`, `WebhookIT` | An order, or a count, at the first try | An undecided order is repeated under its key, and the count is that of the answer which showed the cluster at rest |
+
+## Returns beside stand-ins
+
+| Test | Change | Why |
+|---|---|---|
+| `StandInTest.aSecondDeathIsAwaitedThoughTheFirstNodeReturns` | It is now `theFirstNodesReturnMakesUpForASecondDeath`, and asserts that the shards go on | It asserted the wait that was the bug |
+| `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` | Its six seeds are six cases | It stopped at the first that failed, as an expected failure may |
+| `LossAtAStep` | It demands no restart if the third machine has been drained, and so may be switched off | Stand-ins are promised for four machines. For a while it also left out a machine that was still being drained, which hid [an open bug](absent-voters-return.md#new-seeds-and-what-they-left-open) |

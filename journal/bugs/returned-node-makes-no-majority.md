@@ -15,3 +15,4 @@
 If the returned node falls silent again before it has caught up, starts wait for it until the other two have elected a leader.
 
 **What is left.** The stand-in must be up, and the first node must not have restarted. No rule can do without [the first of those](../absent-voters-return.md#what-no-rule-can-do).
+A second death [in the moment at which the stand-in is added](../absent-voters-return.md#new-seeds-and-what-they-left-open) still closes the shard.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 2 has been cut off from nodes 0 and 1, and node 3 stands in for it. No map hears of that change, or of any later one. */
 class AbsentVoterTest {
@@ -87,6 +88,29 @@ class AbsentVoterTest {
         missesChanges.clear();
 
         assertThat(goesOn()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A stand-in that has not passed its gate records nothing",
+            withExceptions = KnownFailure.class)
+    void soItDoesIfTheOtherVoterDiesBeforeTheStandInHasHeardFromIt() {
+        leaveOnly(0, 1, AWAY);
+        aim(HOME, HOME);
+        assertThat(goesOn()).isTrue();
+        leaveOnly(0, 1, STAND_IN);
+        simulation.network().cut(1, STAND_IN);
+        cluster.kill(STAND_IN);
+        cluster.disk(STAND_IN).wipe();
+        cluster.start(STAND_IN);
+        simulation.runFor(Duration.ofSeconds(3));
+        missesChanges.add(1);
+        aim(List.of(0, 1, STAND_IN), HOME);
+        simulation.runFor(Duration.ofSeconds(4));
+
+        leaveOnly(0, AWAY, STAND_IN);
+        boolean open = goesOn();
+        KnownFailure.of(() -> assertThat(open).isTrue());
     }
 
     /** The other voter and the stand-in would let a start pass that has forgotten what these two commit. */

@@ -115,9 +115,9 @@ final class LossAtAStep implements Plant {
         awaitOrders(world, "after the loss in a " + change, change == Change.STAND_IN ? RETURN : FAILOVER);
 
         List<Integer> left = fleet.inService().stream().filter(fleet::isAlive).toList();
-        // A stand-in needs a third machine that is to stay.
+        // A stand-in needs a third machine. One that has been drained may be switched off.
         long machines = left.stream()
-                .filter(node -> world.caretaker.wishFor(node) == Caretaker.Wish.ACTIVE)
+                .filter(node -> !fleet.newestMap().hasLeft(node))
                 .map(node -> fleet.profile(node).getMachine())
                 .distinct()
                 .count();
