@@ -43,7 +43,7 @@ old_folders() {
 
 unchecked_start() {
   model=unchecked-start
-  for rule in NO_GIVING_WAY NO_PROOF NO_MAJORITY NO_GONE_BACK NO_REFUSAL WANT_SAME_TERM; do
+  for rule in NO_GIVING_WAY NO_PROOF NO_MAJORITY NO_GONE_BACK NO_NAME NO_STAYING_OUT WANT_BARE_SAME_TERM; do
     check 1 "$@" "-D$rule"
   done
   check 0 "$@"
