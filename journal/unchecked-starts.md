@@ -38,12 +38,38 @@ A replica gives way only on proof. A peer's later entry is none, since a leader 
 - A new cluster moves its replicas to separate machines before it calls any provider. After a restart in that time, the move waited for the check and the check for the move. Seeds 7100129, 7100202 and 7100210 hung so. A group that has never had a fence is exempt.
 - The exit for the directory's log had hidden another fault. A folder that a restore has left out tells of later epochs, and the running nodes then took themselves for old. A replica that has passed no longer does.
 
+## Two starts that no witness answers
+
+Both were first listed as left, and both could lose an accepted order. [The story](bugs/unanswered-start-overwrites-the-right-disks.md) has the runs.
+
+**Two histories can leap to the same term.** Raft then takes their entries for the same, and the longer log wins.
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| Leap by a random number of terms | It only makes the clash rarer |
+| Leap from the highest term that any disk has voted in | A node can answer a gate and die before it opens its own. With three old folders no disk has seen the other start |
+| Compare the epochs that each start recorded | With three old folders their counts are equal, and their random halves decide |
+| **Name each start by its first leader's epoch** | Built. A peer says whether its first committed write after the start's beginning has that name |
+
+The name replaced the rule that a refused start gives way to any longer log, under which one uncommitted entry could have had two sound copies deleted.
+
+**One right disk has no proof that its last entry counted.** It used to follow the unchecked start, which overwrote the entry. It now keeps its gate shut. If the start passes, no witness had heard of the entry, and if it is refused, it gives way.
+That needs two other voters, so a group with two or four voters, or with one that is gone, does not wait.
+
 ## The model
 
-[unchecked-start.pml](../tests/models/unchecked-start.pml) has three starts, two writes and four changes of folder. It holds in 8.6 million states, and fails without each of five parts. It found that two histories can leap to the same term, which is why a refused start gives way to any longer log.
+[unchecked-start.pml](../tests/models/unchecked-start.pml) has three starts, two writes and four changes of folder. It holds in 22 million states, and fails without each of six parts.
 
 ## What is left
 
-- A node misses all of a cold start that passes, later takes part in one on folders from before it, and no witness answers. Both starts have then leapt to the same term, and nothing tells them apart. `WANT_SAME_TERM` shows it. Release 0.6.0 has the same fault.
-- A shard that passes on three old folders has really gone on there. On three right disks it closes, and needs a recovery.
-- The right disks are mounted one at a time, no witness has answered, and neither disk knows that its last entry is committed. That entry is then overwritten, and the shard closes once a witness answers. The runbook says to stop every node first.
+- A start that stops between its election and its first write has no name. If a node that missed a whole passed start takes part in such a start on old folders, the two can still clash. `WANT_BARE_SAME_TERM` shows it in the model. The window is one round of messages.
+- A shard that passes on three old folders has really gone on there. On three right disks it closes, and needs a recovery. That is right by then, since those disks lack its later writes.
+- If a shard passes on two old folders although they lack an order that no witness heard of, the right disks' nodes exit with 78. Two histories then have accepted orders, and no choice keeps both.
+
+The last two lose no order beyond [the stated limit](../docs/cluster.md#what-no-witness-has-heard), and `RightDisksTest` has a test of each that is expected to fail. These fixes were weighed, and none was built:
+
+| Option | What stands in its way |
+|---|---|
+| No shard takes its fence while another on its nodes has been refused | It would prevent both. But one closed shard would keep its neighbours down after every power cut until somebody recovers it, and a refusal can come later than the neighbour's pass |
+| Rebuild the contradicted replica, and keep the node running | It deletes what may be the only copy of accepted orders, as after a restore that left the node out |
+| Keep the cold start out of the map until its whole node has passed | The nodes would stay up, but the shard would have a leader that can't commit, and nothing would name the cause |

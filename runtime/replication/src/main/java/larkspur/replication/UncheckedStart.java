@@ -3,6 +3,7 @@ package larkspur.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.UncheckedWrite;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the last entry from before the start
  * @param firstTerm that of the entry after it
- * @param hasWritten false if all its entries are the empty ones that begin a term
+ * @param name see {@link UncheckedWrite#getName}
  */
-record UncheckedStart(Position before, int firstTerm, boolean hasWritten, boolean refused) {
+record UncheckedStart(Position before, int firstTerm, long name, boolean refused) {
+    private static final long NO_NAME = 0;
     private static final ByteString KEY = ByteString.copyFrom(new byte[] {0, 'u'});
     private static final Key ROW = Key.of(KEY);
 
@@ -34,16 +36,13 @@ record UncheckedStart(Position before, int firstTerm, boolean hasWritten, boolea
         for (long index = log.lastIndex(); index > log.base().index(); index--) {
             ByteString entry = log.read(index);
             if (!entry.isEmpty()) {
-                return Effects.decode(entry).stream()
-                        .filter(effect -> effect.key().equals(ROW))
-                        .findAny()
-                        .map(effect -> Optional.of(of(parse(effect.value()))))
-                        .orElse(leap);
+                UncheckedWrite row = rowIn(entry);
+                return row.hasPosition() ? Optional.of(of(row)) : leap;
             }
             Position before = log.positionOf(index - 1);
             int term = log.positionOf(index).term();
             if (term - before.term() >= StartGate.TERM_LEAP) {
-                leap = Optional.of(new UncheckedStart(before, term, false, false));
+                leap = Optional.of(new UncheckedStart(before, term, NO_NAME, false));
             }
         }
         UncheckedWrite stored = parse(rows.areLost() ? null : rows.database().get(ROW));
@@ -53,9 +52,32 @@ record UncheckedStart(Position before, int firstTerm, boolean hasWritten, boolea
     }
 
     /** The one that a leader's first write goes on with, or begins. The log must end with its term's first entry. */
-    static UncheckedStart ofNewLeader(GroupLog log, Rows rows) {
+    static UncheckedStart ofNewLeader(GroupLog log, Rows rows, long epoch) {
         Position before = log.positionOf(Math.max(log.base().index(), log.lastIndex() - 1));
-        return atEndOf(log, rows).orElse(new UncheckedStart(before, log.last().term(), false, false));
+        UncheckedStart start =
+                atEndOf(log, rows).orElse(new UncheckedStart(before, log.last().term(), NO_NAME, false));
+        return start.hasWritten() ? start : new UncheckedStart(start.before, start.firstTerm, epoch, false);
+    }
+
+    /** False if all its entries are the empty ones that begin a term. */
+    boolean hasWritten() {
+        return name != NO_NAME;
+    }
+
+    /** Whether another replica, with this log and these rows, has committed a write in the place of this start's. */
+    boolean isLackedBy(GroupLog log, Rows rows) {
+        if (!hasWritten()) {
+            return false;
+        }
+        if (log.base().index() > before.index()
+                && LastWriteRow.inCheckpointOf(rows).getIndex() > before.index()) {
+            return parse(rows.database().get(ROW)).getName() != name;
+        }
+        return LongStream.rangeClosed(Math.max(before.index(), log.base().index()) + 1, log.knownCommitted())
+                .mapToObj(log::read)
+                .filter(MembershipLog::isWrite)
+                .limit(1)
+                .anyMatch(write -> rowIn(write).getName() != name);
     }
 
     /** Whether a log that ends with this entry went on from before the start in another way, and got further. */
@@ -64,17 +86,29 @@ record UncheckedStart(Position before, int firstTerm, boolean hasWritten, boolea
     }
 
     void write(Draft draft, LogPosition entry, boolean isRefused) {
-        UncheckedWrite row = UncheckedWrite.newBuilder()
-                .setPosition(entry)
-                .setBefore(Positions.write(before))
-                .setFirstTerm(firstTerm)
-                .setRefused(isRefused)
-                .build();
+        UncheckedWrite row =
+                toMessage().setPosition(entry).setRefused(isRefused).build();
         draft.write(Effect.Kind.PUT, KEY, row.toByteString());
     }
 
-    private static UncheckedStart of(UncheckedWrite row) {
-        return new UncheckedStart(Positions.read(row.getBefore()), row.getFirstTerm(), true, row.getRefused());
+    UncheckedWrite.Builder toMessage() {
+        return UncheckedWrite.newBuilder()
+                .setBefore(Positions.write(before))
+                .setFirstTerm(firstTerm)
+                .setName(name)
+                .setRefused(refused);
+    }
+
+    static UncheckedStart of(UncheckedWrite row) {
+        return new UncheckedStart(Positions.read(row.getBefore()), row.getFirstTerm(), row.getName(), row.getRefused());
+    }
+
+    private static UncheckedWrite rowIn(ByteString entry) {
+        return Effects.decode(entry).stream()
+                .filter(effect -> effect.key().equals(ROW))
+                .findAny()
+                .map(effect -> parse(effect.value()))
+                .orElse(UncheckedWrite.getDefaultInstance());
     }
 
     private static UncheckedWrite parse(@Nullable ByteString row) {

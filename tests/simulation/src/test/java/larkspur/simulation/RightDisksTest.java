@@ -13,18 +13,21 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
 import larkspur.replication.GroupId;
 import larkspur.simulators.Provider;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes start on old folders, and their shard does not open. An operator then mounts the right disks. The shard must open by itself, with every
  * order, and the judges allow nothing for that start.
  */
 class RightDisksTest {
-    private static final GroupId SHARD = new GroupId("orders", 0);
+    private static final GroupId FIRST = new GroupId("orders", 0);
+    private static final GroupId SECOND = new GroupId("orders", 1);
 
     /** The order is the last entry on the right disks, so they don't know that it has committed. */
     @Test
@@ -129,8 +132,106 @@ class RightDisksTest {
         });
     }
 
-    private static void run(int nodes, int shards, Consumer<Play> script) {
-        Plan plan = Plan.scripted(
+    /** The first right disk alone proves nothing, and no witness says yet that the start is wrong. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theRightDisksAreMountedOneAtATimeWhileNoWitnessAnswers(int mounted) {
+        run(3, 1, play -> {
+            play.order();
+            Backups.Copy old = play.copy();
+            play.shop.awaitRest();
+            play.kill(play.home.get(2));
+            play.orderJustBeforeAPowerCut(Duration.ofMillis(5));
+            Backups.Copy right = play.copy();
+            play.shop.takeDown(Provider.values());
+            play.startOn(old, play.home.subList(0, 2));
+
+            for (int node : play.home.subList(0, mounted)) {
+                play.kill(node);
+                play.putBack(right, List.of(node));
+                play.fleet.startIfDead(node);
+                play.shop.idle(20);
+            }
+            play.shop.heal();
+            play.shop.idle(30);
+        });
+    }
+
+    /**
+     * The first node answers the gates of a start, and sees none of its entries. A start on old folders then leaps to the same term, and writes
+     * as far as the order. The directory's nodes are down, or its era would tell the two apart.
+     */
+    @Test
+    void twoStartsInTheSameTermAreToldApart() {
+        run(6, 2, SECOND, play -> {
+            int first = play.home.getFirst();
+            List<Integer> others = play.home.subList(1, 3);
+            play.order();
+            play.shop.awaitRest();
+            Backups.Copy old = play.copy();
+            play.startShardAloneOn(old, List.of());
+            play.shop.world.simulation.runUntil(
+                    () -> others.stream().allMatch(play::hasHeardItsPeers), Duration.ofMinutes(1));
+            play.kill(first);
+            play.shop.idle(15);
+            play.order();
+            Backups.Copy right = play.copy();
+
+            play.shop.takeDown(Provider.values());
+            play.startShardAloneOn(old, others);
+            play.shop.idle(120);
+            play.home.forEach(play::kill);
+            play.shop.heal();
+            play.startOn(right, others);
+        });
+    }
+
+    /** The idle shard passes on the old folders, since no witness has heard of its last order. */
+    @Test
+    @ExpectedToFail(value = "One contradicted replica stops its whole node", withExceptions = KnownFailure.class)
+    void theRightDisksStartThoughAnIdleShardHasPassedOnTheOldFolders() {
+        Shop shop = BeyondARestoreTest.outcome(plan(3, 2), Plant.NONE, opened -> opened);
+        shop.world.recoveries.stayAway();
+        Play play = new Play(shop, FIRST);
+        List<Integer> two = play.home.subList(0, 2);
+        play.order();
+        shop.awaitRest();
+        Backups.Copy old = play.copy();
+        play.kill(play.home.get(2));
+        play.order();
+        shop.takeDown(Provider.values());
+        new Play(shop, SECOND).order();
+        two.forEach(play::kill);
+        shop.heal();
+        Backups.Copy right = play.copy();
+        play.startOn(old, two);
+        play.assertClosed();
+
+        KnownFailure.of(() -> play.startOn(right, two));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The idle shard has taken a new fence there", withExceptions = KnownFailure.class)
+    void anIdleShardOpensOnTheRightDisksAfterThreeOldFolders() {
+        Shop shop = BeyondARestoreTest.outcome(plan(3, 2), Plant.NONE, opened -> opened);
+        shop.world.recoveries.stayAway();
+        Play play = new Play(shop, FIRST);
+        play.order();
+        shop.awaitRest();
+        Backups.Copy old = play.copy();
+        play.order();
+        Backups.Copy right = play.copy();
+        play.startOn(old, play.home);
+        play.assertClosed();
+
+        play.startOn(right, play.home);
+
+        assertThat(play.fleet.closures().closedShards()).doesNotContain(0);
+        KnownFailure.of(() -> assertThat(play.fleet.closures().closedShards()).isEmpty());
+    }
+
+    private static Plan plan(int nodes, int shards) {
+        return Plan.scripted(
                 Collections.nCopies(nodes, ""),
                 shards,
                 1000,
@@ -138,9 +239,16 @@ class RightDisksTest {
                 Duration.ofSeconds(1),
                 SimulatedCluster.SMALL,
                 60);
-        Shop.run(plan, Plant.NONE, shop -> {
+    }
+
+    private static void run(int nodes, int shards, Consumer<Play> script) {
+        run(nodes, shards, FIRST, script);
+    }
+
+    private static void run(int nodes, int shards, GroupId shard, Consumer<Play> script) {
+        Shop.run(plan(nodes, shards), Plant.NONE, shop -> {
             shop.world.recoveries.stayAway();
-            Play play = new Play(shop);
+            Play play = new Play(shop, shard);
             script.accept(play);
             shop.awaitNodes();
 
@@ -159,14 +267,17 @@ class RightDisksTest {
         final List<Integer> home;
 
         final List<SeenOrder> orders = new ArrayList<>();
+        private final GroupId shard;
         private final String customer;
 
-        Play(Shop shop) {
+        Play(Shop shop, GroupId shard) {
+            this.shard = shard;
             this.shop = shop;
             this.fleet = shop.world.fleet;
-            this.home = fleet.newestMap().groupPlacement(SHARD).getTargetList();
+            this.home = fleet.newestMap().groupPlacement(shard).getTargetList();
             this.customer = shop.world.shoppers.customers().stream()
-                    .filter(each -> fleet.newestMap().shardMap().rangeOf(0).contains(Buckets.of(each)))
+                    .filter(each ->
+                            fleet.newestMap().shardMap().rangeOf(shard.shard()).contains(Buckets.of(each)))
                     .findFirst()
                     .orElseThrow();
         }
@@ -179,10 +290,14 @@ class RightDisksTest {
 
         /** The witnesses hear of the order by its call, which is answered too late to be written down. */
         void orderJustBeforeAPowerCut() {
+            orderJustBeforeAPowerCut(Duration.ofMillis(250));
+        }
+
+        void orderJustBeforeAPowerCut(Duration ahead) {
             shop.world.providers.put(
                     Provider.PAYMENT, "faults", "[{'fault':'slow','operation':'authorize','delay_ms':900}]");
             orders.add(shop.ask(shop.world.shoppers.newOrder(customer)).getOrders(0));
-            shop.world.simulation.runFor(Duration.ofMillis(250));
+            shop.world.simulation.runFor(ahead);
             fleet.inService().forEach(this::kill);
             shop.idle(2);
             shop.heal();
@@ -192,17 +307,32 @@ class RightDisksTest {
             return shop.world.backups.take();
         }
 
+        boolean hasHeardItsPeers(int node) {
+            return fleet.cluster().stores(node).status().stream()
+                    .anyMatch(replica ->
+                            replica.id().equals(shard) && replica.waitingFor().isEmpty());
+        }
+
         void kill(int node) {
             fleet.cluster().kill(node);
         }
 
         /** Stops every node, gives these their disks of the copy, and starts all. */
         void startOn(Backups.Copy copy, List<Integer> nodes) {
+            stopAndPutBack(copy, nodes);
+            fleet.inService().forEach(fleet::startIfDead);
+            shop.idle(20);
+        }
+
+        void startShardAloneOn(Backups.Copy copy, List<Integer> nodes) {
+            stopAndPutBack(copy, nodes);
+            home.forEach(fleet::startIfDead);
+        }
+
+        private void stopAndPutBack(Backups.Copy copy, List<Integer> nodes) {
             fleet.inService().forEach(this::kill);
             shop.idle(5);
             putBack(copy, nodes);
-            fleet.inService().forEach(fleet::startIfDead);
-            shop.idle(20);
         }
 
         void putBack(Backups.Copy copy, List<Integer> nodes) {
