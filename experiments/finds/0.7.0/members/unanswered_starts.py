@@ -32,7 +32,6 @@ def one_at_a_time(c):
     time.sleep(5)
     c.kill(2)
     order = order_in(c, range(65536), 0)
-    time.sleep(0.04)
     c.send(signal.SIGKILL, 0, 1), c.kill(0, 1)
     time.sleep(4)
     c.stop("payment", "warehouse")
