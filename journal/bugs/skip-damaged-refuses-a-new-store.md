@@ -8,7 +8,7 @@
 
 **Fix.** If any shard has no base from before that split, the split stands, and only its child is restored empty. If the store has not even the child's log, its name comes from its parent, and its own children are those that the store has in no earlier timeline than the parent's.
 
-**Test.** `NewShardTest.skippingDamageRestoresAllButTheChildThatANewStoreLacks` failed without the fix. It recovers the cluster, and then restores it once more. The tester's `new_store_lacks_a_later_shard.py` now restores four shards.
+**Test.** `NewShardTest.skippingDamageRestoresAllButTheChildThatANewStoreLacks` failed without the fix. It recovers the cluster, and then restores it once more. The tester's `new_store_lacks_a_later_shard.py` now restores four shards, and in a copy of it without `backup-wait` all 10 orders of shard 1 came back.
 
 **Cost.** One more segment is read for each base that such a restore looks at. `recover` asks for `--all-regions-listed` for the empty shard.
 

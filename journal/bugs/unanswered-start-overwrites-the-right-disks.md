@@ -7,7 +7,8 @@
 - The right disks were mounted one at a time, and did not know that their last order had committed. Each followed the running start, which overwrote that order. The shard closed once an adapter answered.
 - The third node had missed all entries of an earlier cold start, so both starts leapt to the same term. Its unchecked log had grown the longer one, and won the election against both right disks. The shard closed.
 
-`unanswered_starts.py` in `experiments/finds/0.7.0/members` plays both on real processes. RESULT
+`unanswered_starts.py` in `experiments/finds/0.7.0/members` plays both on real processes. In each the order could not be read in one run without the fix, and came back in one with it. Both are races: with 40 ms before the power cut, the first did not show.
+In the second the shard gave no answer at all, where in the simulation it closed.
 
 **Cause.** A replica gave way only on proof, but its peers followed it without any. And starts were told apart by their terms.
 
