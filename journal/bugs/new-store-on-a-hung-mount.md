@@ -9,6 +9,6 @@
 **Fix.** The check is a part of the store's trial, off the loop, so every node makes it for a new backup. A change of settings waits 35 s for its answer. The place in use is tried on the backup's own worker, which reports a hang and looks for a new mount ever more rarely, and a trial is repeated only once it has ended.
 
 **Tests.** `SettingsEditorTest.onlyTheStoresThreadsLookAtANewPlace`, `aNodeThatStartsOnABackupThatHangsDoesNotKeepTryingIt` and `ApiTest.aChangeOfSettingsOutwaitsTheTrialOfAStore` failed without the fix.
-With the tester's `move_to_a_hung_mount.py`, the slowest answer during the command took 0.02 s, and the command showed the refusal.
+With the tester's `move_to_a_hung_mount.py`, the slowest answer during the command took 0.02 s, and the command showed the refusal. With `trials_of_a_hung_mount.py` the node that started gained two threads in its last four minutes, as did the leader, from the looks for a new mount.
 
 **Cost.** If the first node hangs, a change of settings goes on to the next after 35 s, where it took 15 s.
