@@ -81,6 +81,39 @@ class RequestCrowdTest {
         });
     }
 
+    @Test
+    void aNodeThatRefusesOneCustomersCrowdStillForwardsForTheOthers() {
+        Shop.run(shop -> {
+            List<Exchange> known = shop.sell(1).stream()
+                    .filter(placing -> Buckets.shardOf(Buckets.of(placing.getCustomer()), NODES) == 0)
+                    .toList();
+            Exchange crowds = known.getFirst();
+            Exchange others = known.stream()
+                    .filter(placing -> !placing.getCustomer().equals(crowds.getCustomer()))
+                    .findFirst()
+                    .orElseThrow();
+            shop.awaitRest();
+            int leader = shop.world.fleet.node(0).cluster().nodesOf(0).getFirst();
+            int door = (leader + 1) % NODES;
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.setOverloaded(node, true));
+            setCost(shop, leader, COST);
+            List<HeldRequest> bystanders = new ArrayList<>();
+
+            List<HttpResponse> answers = play(
+                    shop,
+                    100,
+                    _ -> new HeldRequest(shop.world, door, about(crowds, "GET", "")),
+                    () -> bystanders.add(new HeldRequest(shop.world, door, about(others, "GET", "")).arrive()));
+
+            assertThat(refusals(answers).filter(RequestCrowdTest::didNothing)).hasSizeGreaterThan(answers.size() / 10);
+            assertThat(refusals(bystanders.stream()
+                            .map(each -> each.awaitResponse(Duration.ofSeconds(4)))
+                            .toList()))
+                    .isEmpty();
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.setOverloaded(node, false));
+        });
+    }
+
     /** Returns the crowd's answers. */
     private static List<HttpResponse> play(
             Shop shop, int inAStep, IntFunction<HeldRequest> request, Runnable eachStep) {

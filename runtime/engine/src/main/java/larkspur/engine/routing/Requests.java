@@ -239,7 +239,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return;
         }
         if (response.getShed()) {
-            pending.route.throttleOf(pending.request).shed(loop.recentNanos());
+            pending.route.throttleOf(pending.request).shed(service.bucketOf(pending.request), loop.recentNanos());
             pending.shed();
         } else if (response.hasReply()) {
             pending.route.throttleOf(pending.request).answered();
@@ -410,6 +410,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return throttlesByKind.computeIfAbsent(service.kindOf(request), _ -> new Throttle());
         }
 
+        boolean throttles(Q request) {
+            Throttle throttle = throttleOf(request);
+            long now = loop.recentNanos();
+            return throttle.isOn(now) && !throttle.allows(service.bucketOf(request), service.weightOf(request), now);
+        }
+
         private List<Pending> all() {
             return Stream.concat(hurried.toList().stream(), waiting.toList().stream())
                     .toList();
@@ -572,9 +578,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 route.turnedAway.add(this);
                 return;
             }
-            if (copiesSent == 0
-                    && route.leader.node() != world.node()
-                    && !route.throttleOf(request).allows(loop.recentNanos())) {
+            if (copiesSent == 0 && route.leader.node() != world.node() && route.throttles(request)) {
                 fail(Failure.OVERLOADED);
                 return;
             }
