@@ -44,6 +44,10 @@ The same can't be done for a refund. All its tries share one idempotency key at 
 
 It costs one more reading of each of Stripe's two lists a minute, and one request for every hundred refunds. An order is still looked up before its next refund, for adapters that name none.
 
+**The first option was later tried for those adapters** (`experiments/unfinished/look-up-at-the-first-read.patch`). `aRefundThatBothHaveLostShowsAtOnce` then passes. But with payment down, the patch's own test never gets an answer about a finished order, so it was not taken.
+No rule can avoid both faults. Take two histories that differ only in whether the refund was made. After both restores, the nodes and the adapter hold the same rows in each, and the adapter's lists name nothing. While the provider is down, a read must therefore be the same in both: wrong in one, or refused in both, which the brief forbids.
+While the provider is up, a look-up could mend the read. But nodes can't tell which adapters name orders, so after such a restore every older order would cost a look-up at its first read, also at Stripe. That was not built.
+
 ## The storm's two orders
 
 One storm with the nodes and the Stripe adapter restored broke a rule for 2 of 353 orders, and kept no logs. The same seed was played again with each order's calls printed, and broke none for 372, since its timing is real. So the two were not traced, but the rules that they broke narrow them down.
