@@ -40,5 +40,9 @@ The hard part is a provider that is slow without a queue, which no fixed target 
 ## What is left
 
 - The first overload is noticed only at 6.5 s of latency, so a sudden one still times out a few seconds' calls.
-- Shares even out over minutes. The least node got a third to nearly all of an even share, and quick reservations can take three times the bookings' share meanwhile.
+- Shares even out over minutes. The least node got a third to nearly all of an even share, and quick reservations can take several times the bookings' share meanwhile.
 - An operation can still count as down for a second or two near the queue's peak, as in about a quarter of the runs.
+- **A quiet shop notices a second outage late,** if calls hang within about a minute of a return. Its window stays under the 16 calls that show an outage. At one order a second on each node, the model's warehouse was down after 67 s, against 24 s without the window. From three orders a second there was a second's difference at most.
+
+`experiments/unfinished/gentler-returns.patch` mends the last, by beginning a return with 16 calls. That alone made six nodes collapse [a tiny provider](bugs/small-provider-is-overrun.md) in 24 seeds of 100, among them the test's.
+Tracing those showed an older fault: a 429 that might be an order's own *raised* a tiny rate to 25 a second. The patch mends that too, and lowers the least rate at a return, which leaves 4 seeds. It passes the gate's own tests, and is not in because most of the simulation's have not been run on it.
