@@ -120,6 +120,19 @@ test("amounts are read as people type them, unless they could mean two things", 
   }
 });
 
+test("an amount is read as the reader's locale writes it", () => {
+  for (const locale of ["en-US", "de-DE", "he-IL", "ar-EG", "fa-IR", "bn-BD"]) {
+    for (const [currency, amount, minorUnits] of [
+      ["USD", 1212.5, 121250],
+      ["JPY", 1212, 1212],
+      ["KWD", 1.25, 1250],
+    ]) {
+      const written = new Intl.NumberFormat(locale, { style: "currency", currency }).format(amount);
+      assert.equal(parseMoney(written, currency, locale), minorUnits, `${written} in ${locale}`);
+    }
+  }
+});
+
 test("support finds an order by its number, refunds it under their own name, and the shopper sees neither name nor notes", async () => {
   const lines = [{ sku: "MUG", quantity: 2, unit_price: 1999, metadata: { seller: "s_17" } }];
   const placed = await cluster.place("ada", { lines, reference: "SO-1042 ü", private_metadata: { risk: "0.93" } });

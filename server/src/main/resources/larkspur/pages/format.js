@@ -16,17 +16,33 @@ function partOf(type, options, locale) {
   return parts.find((part) => part.type === type)?.value ?? "";
 }
 
+/** With Latin digits and separators in place of the locale's own, and without the marks that set the direction of writing. */
+function plain(text, locale) {
+  const digits = [...new Intl.NumberFormat(locale, { useGrouping: false }).format(9876543210)].reverse();
+  return text
+    .normalize("NFKC")
+    .replace(/\p{Cf}/gu, "")
+    .replace(/\p{Nd}/gu, (digit) => (digits.includes(digit) ? digits.indexOf(digit) : digit))
+    .replaceAll("\u066b", ".")
+    .replaceAll("\u066c", ",")
+    .toUpperCase()
+    .trim();
+}
+
 /** The text without its currency's own code or sign. Another currency's stays, and makes it no amount. */
 function withoutCurrency(text, currency, locale) {
   const signs = ["symbol", "narrowSymbol"].map((currencyDisplay) =>
     partOf("currency", { style: "currency", currency, currencyDisplay }, locale),
   );
-  return [currency, ...signs].reduce((rest, sign) => {
-    const mark = sign.normalize("NFKC").toUpperCase();
-    return (
-      rest.startsWith(mark) ? rest.slice(mark.length) : rest.endsWith(mark) ? rest.slice(0, -mark.length) : rest
-    ).trim();
-  }, text.normalize("NFKC").toUpperCase().trim());
+  return [currency, ...signs].reduce(
+    (rest, sign) => {
+      const mark = plain(sign, locale);
+      return (
+        rest.startsWith(mark) ? rest.slice(mark.length) : rest.endsWith(mark) ? rest.slice(0, -mark.length) : rest
+      ).trim();
+    },
+    plain(text, locale),
+  );
 }
 
 /**
@@ -37,7 +53,7 @@ export function parseMoney(text, currency, locale) {
   const digits = digitsOf(currency);
   const amount = withoutCurrency(text, currency, locale);
   const [lone, separator] = /^[1-9]\d{0,2}([.,])\d{3}$/.exec(amount) ?? [];
-  const groups = separator === partOf("group", {}, locale);
+  const groups = separator === plain(partOf("group", {}, locale), locale);
   if (lone && groups === digits >= 3) {
     return null;
   }
