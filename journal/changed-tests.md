@@ -1220,3 +1220,39 @@ The same run found that **`ShoppersIT`** still demanded B95: that a restore reje
 | `StandInTest.aSecondDeathIsAwaitedThoughTheFirstNodeReturns` | It is now `theFirstNodesReturnMakesUpForASecondDeath`, and asserts that the shards go on | It asserted the wait that was the bug |
 | `FullDiskTest.aJoinerTakesNoRecentBurstThatLeavesItShort` | Its six seeds are six cases | It stopped at the first that failed, as an expected failure may |
 | `LossAtAStep` | It demands no restart if the third machine has been drained, and so may be switched off | Stand-ins are promised for four machines. For a while it also left out a machine that was still being drained, which hid [an open bug](absent-voters-return.md#new-seeds-and-what-they-left-open) |
+
+## From 93bb875d to 390a2afc
+
+A model that wrote none of these changes read the diff of every existing test, checker and test script, and ran none of them. No test file was deleted. It also read the tightenings of 19db9bcd, which it had asked for.
+
+| Change | Verdict | Why, and what is no longer demanded |
+|---|---|---|
+| `SeedsTest`: 8192000000011 in place of 8192000000000 | **Weaker, with no cause given** | By its first draw, the old seed was the only one of the four that loses a machine beside a stand-in. The new one plays a split. The commit that swapped them also opened two bugs of stand-ins. The old seed should be back, as an expected failure if it fails |
+| `FullDiskTest`: sound orders in their own back-off are not counted as held up | **Weaker, with a cause** | A back-off may last a minute, and the test looks after 45 s. But any number of orders is excused, and none is looked at again before the faults end. A look 20 s later would be as strict |
+| `tests/upgrade/test`: 99% accepted | **Weaker, and tightened in part** | For a while it had no limit at all. Loads that keep their schedule may again leave only 1% undecided, but the others may leave 20% of all orders. Nodes that waste CPU on shared cores can make the load late, and so get that limit. No refusal or error is allowed, and every shard must sell while each node is away, which are both new |
+| The same: `down` | **Weaker, and listed** | Without `SPARE_CPU`, which CI does not set, the test waits for the backup and then allows `down` to say that it lacks orders. That answered a fault of the system in the test. The fault is now a known issue |
+| The same: refusals, the raise, and the counts after the restore | Accepted, with a caveat | A refusal must now fail at every try. The right answer may take five minutes, where it had one try or a minute. A node now stays away until every shard has sold, so no restart follows its stop at once. The wiped node is killed only once it is ready |
+| The same: the adapters' roll | Accepted | It ran only from cluster version 5, which neither upgrade starts from |
+| `BackupIT` waits for the new base | **Weaker, with a cause** | The manual lets such a stop fail. No process test in CI now demands a clean stop right after a recovery. `BackupTest` still demands clean stops on a simulated clock |
+| `demo` and `chaos` drop their record of faults if the load was late | **Weaker, with a cause** | Promises about time assume spare CPU. Without the record, a reason may take 13 s, and a needless `delayed` passes. The journal did not say that `verify` then also drops its two checks of waits that need well nodes, which are a reason in an outage and a timeout on time. P34 also takes any 503 for a lost answer. `DemoIT` passes either way, so CI may never run the strict form |
+| `FeedIT`: a second jump | **Weaker, and tightened** | It took any gap between two `order.stuck`, so a lost `order.replayed` would have passed. It now needs a later timeline. It still does not ask whether a leader had changed, so a recovery that begins again for no cause passes. That cause is a guess, and `feed.md` was changed to allow it |
+| `FeedIT`: the kills | Accepted, with a caveat | The counts of orders and events are the same. The load need no longer have nine tenths of its orders accepted, and the kills may meet only the test's own trickle |
+| `WaitsIT`, `TracesIT` | **Weaker, and tightened** | They repeated refusals too. They now repeat only an undecided order, so they no longer notice a needless 503 |
+| `LossAtAStep` | **Weaker, and restored** | It left out the restart if the third machine was being drained, which hid a bug. It now does so only once that machine has left |
+| `ShoppersIT` | Accepted | The rejection was B95. The wait must be open, nothing charged, and the next card charged once for the exact total. It no longer sends a card to a rejected order and demands 409 |
+| P34 and `cards.py` | Accepted | Each only adds a condition to an excuse. `verify` takes any reason for being held up, where `cards.py` needs `stuck` or `replaying`. Its clause still has no test |
+| `DemoIT`, `Run.PATIENCE`, `tests/manual/test` | Accepted, with a caveat | The longer limits only end a hang. The seed and the faults are the same. Neither `chaos` nor the manual's commands now run with the optimizing compiler, as a user's do |
+| `.ci/run`, `tests/pages/test`, `clusters.per.core` | Accepted | All 14 lanes still run, and one without a result still fails. Real clusters no longer run beside the lanes that only compute, and fewer run at once |
+| `RestoreTest`, `RecoveryTest`: an order that was stuck at its booking gets a replay of its own | Accepted, with a caveat | The bulk replay's charge was the bug. `RestoreTest` replays only if needed, so it accepts both outcomes. It would not notice if the bulk replay left out such an order whose lost replay a call shows |
+| `UnclosedKeyTest` | Accepted, with a caveat | It demands `cancelled` and a released hold in four cases, where it asked for 200 in one. Its adapter now also closes the key of a cancellation's note at the warehouse, in every test of the class |
+| `WrongAfterARestoreTest`: a pass that a rejection crosses | Accepted, with a caveat | It demands the same state before and after the restore, for three rejections. It no longer names that state or checks the pass's repeat, and its waits are longer. The test beside it demands `passed` |
+| `ReturnedRefundsTest`: a list that a restore has shortened | Accepted, with a caveat | It went with a fix that did not work. The node has an hour where it had one round. The contract now asks adapters to number by the time, and `RestoredDatabaseTest` demands that of the library |
+| `KafkaSinkTest` | Accepted | The send must end while the old leader still hangs. It has two minutes where it had 20 requests for metadata, and no time-out can end it |
+| `StandInTest`, `DeathInADrainTest` | Accepted | The first demanded the wait that was the bug. The second replaces a test that passed without its fix, and demands a leader within 2 s, but no longer a write |
+| `unchecked-start.pml` | Accepted | It checks one more property, and now allows an unanswered start after a missed one. `NO_NAME` replaces `NO_REFUSAL`, whose part of the rule is gone |
+| `membership.pml` | Accepted | Without `RETURNS`, the changed macros mean what they did. The searches with it add no learner beside three voters |
+| `RecoveredVersionsTest`, `MisleadingHealthReportTest`, `WebhookIT`, `SettingsEditorTest`, the tests in `deploy` | Accepted | Each asks for as much or more |
+
+The other edits remove the mark of an expected failure and keep its assertion, add cases, or follow a signature.
+
+The first two rows were then mended. The old seed is back beside the new one, and passes. `FullDiskTest` looks again 20 s later and excuses no order then, which also passes.

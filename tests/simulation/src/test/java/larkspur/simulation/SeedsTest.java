@@ -74,7 +74,8 @@ class SeedsTest {
 
     /** See {@link Extra#RETURNS} and {@link Extra#LOSS_AT_A_STEP}. */
     @ParameterizedTest
-    @ValueSource(longs = {4096000000028L, 8192000000011L, 8192000000001L, 8192000000002L, 8192000000003L})
+    @ValueSource(
+            longs = {4096000000028L, 8192000000000L, 8192000000001L, 8192000000002L, 8192000000003L, 8192000000011L})
     void aSeedWithALossInAChangeOfMembersPasses(long seed) {
         assertPassed(Run.of(seed));
     }
