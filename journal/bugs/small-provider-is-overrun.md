@@ -31,9 +31,10 @@ A larger fleet counts an outage from the last answer, since a node with one call
 | 12 | 6, 6 | 6, 5 | 5, 0 | 0, 0 | |
 | 48 | | 6, 6 | 6, 5 | 6, 3 | 0, 0 |
 
-**The test passed by its seed.** Over 100 seeds, six nodes collapsed a provider of 20 calls a second in 37. They offered it 27 a second throughout, of which 2.4 were the fleet's addition. That is now 0.9 while a node makes up to five calls a second.
-The [congestion window](../congestion-window.md) alone left 26 collapses, and both together leave 11. An addition of 0.9 at every rate left 10, but twelve busy nodes then shared a provider less evenly.
-The change also moved a sound order of `FullDiskTest.oneBadOrderThatGoesAheadHoldsUpNoOtherWithoutAHealthCheck` into its own back-off as the warehouse returned. The test had counted that as a hold-up by bad orders, and now leaves out just such orders.
+**The test passed by its seed.** Over 100 seeds, six nodes collapsed a provider of 20 calls a second in 37. A 429 that might be an order's own *raised* a tiny rate to 25 a second, and just after a return it kept the first rate up. Such a 429 now raises no rate, and keeps only a third of the first. That leaves 10 seeds, all in the first seconds.
+
+Lowering the fleet's addition from 2.4 calls a second to 0.9 helped too, and was taken back. `OutagesTest.aFragileProviderIsKeptFullAndStanding` then used 90% to 99% of the spare capacity, against 96% to 99%, and failed.
+It had also moved a sound order of `FullDiskTest.oneBadOrderThatGoesAheadHoldsUpNoOtherWithoutAHealthCheck` into its own back-off as the warehouse returned. The test had counted that as a hold-up by bad orders, and now leaves out just such orders.
 A lower first rate, a gentler rise, a deeper cut and a smaller step for sparse rates each left twelve nodes collapsing a provider of 20 in half of the seeds or more.
 
 ## What failed

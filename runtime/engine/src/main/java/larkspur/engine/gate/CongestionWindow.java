@@ -39,6 +39,9 @@ final class CongestionWindow {
 
     private static final double LEAST_CALLS = 2;
 
+    /** With fewer, calls that hang would have to time out in turn before the next outage was noticed. */
+    private static final double CALLS_AT_A_RETURN = OutageDetector.RUN;
+
     /** In one round trip, and also beyond the calls that really wait. */
     private static final double MOST_GROWTH = 3;
 
@@ -93,8 +96,7 @@ final class CongestionWindow {
         quickest = Math.min(quickest, latency);
         double sampleTime = (now - sampleBeganAt) / timeoutNanos;
         if (++sampleAnswers >= SAMPLE_ANSWERS && sampleTime >= SAMPLE_TIME) {
-            // A long silence hardly counts, so the limit outlasts the time in which a provider works off abandoned
-            // calls.
+            // A long silence hardly counts, so the limit lasts while the provider works off abandoned calls.
             adapt(quickest, Math.min(sampleTime, 1));
             beginSample(now);
         }
@@ -112,6 +114,7 @@ final class CongestionWindow {
         isReturning = !isLimited();
         if (isLimited()) {
             close();
+            window = CALLS_AT_A_RETURN;
         }
         beginSample(now);
     }
@@ -132,7 +135,7 @@ final class CongestionWindow {
         slowFor = isLimited() && sample >= SLOW ? slowFor + time : 0;
         if (isReturning) {
             isReturning = false;
-            window = Math.max(LEAST_CALLS, (double) waiting());
+            window = Math.max(CALLS_AT_A_RETURN, (double) waiting());
             target = Math.max(FIRST_TARGET, LATENCIES_AT_A_RETURN * sample);
         } else if (sample - roseFrom >= RISE) {
             roseFrom = sample;

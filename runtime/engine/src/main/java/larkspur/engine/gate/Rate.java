@@ -25,11 +25,6 @@ final class Rate {
     /** The most for all of a few nodes together, since a small provider is offered this on top of its capacity. */
     private static final double FLEET_TOEHOLD = 2.4;
 
-    /** It is less while a node makes so few calls a second that the provider may be tiny, and grows with the rate from there. */
-    private static final double TINY_RATE = 5;
-
-    private static final double TINY_FLEET_TOEHOLD = 0.9;
-
     /** Among so few, a sparse rate is one node's bad luck, and must catch up with the others fast. */
     private static final int FEW_NODES = 12;
 
@@ -238,7 +233,10 @@ final class Rate {
         advance(now);
         count(permitSlot, -requests);
         double usualFloor = Math.max(restartRate(), UNDECIDED_HEADROOM * usualPerSecond);
-        floor = !undecided ? 0 : slot - restartedSlot < UNUSUAL_SLOTS ? firstRate() : usualFloor;
+        // A 429 must not raise the rate. At a return, even the first rate may be too much.
+        double undecidedFloor =
+                slot - restartedSlot < UNUSUAL_SLOTS ? firstRate() / 3 : Math.min(perSecond, usualFloor);
+        floor = undecided ? undecidedFloor : 0;
         if (rising) {
             rising = false;
             perSecond = Math.min(CUT_WHILE_RISING * perSecond, share());
@@ -330,8 +328,7 @@ final class Rate {
     /** The headroom is 20% up to 70 requests a second, 13% at 1,000 and 3% at 30,000. */
     private double share() {
         double rate = acceptedPerSecond();
-        double ofFleet = Math.clamp(TINY_FLEET_TOEHOLD * rate / TINY_RATE, TINY_FLEET_TOEHOLD, FLEET_TOEHOLD);
-        double toehold = nodes.getAsInt() > FEW_NODES ? TOEHOLD : Math.min(TOEHOLD, ofFleet / nodes.getAsInt());
+        double toehold = nodes.getAsInt() > FEW_NODES ? TOEHOLD : Math.min(TOEHOLD, FLEET_TOEHOLD / nodes.getAsInt());
         return Math.max(floor, toehold + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2)));
     }
 

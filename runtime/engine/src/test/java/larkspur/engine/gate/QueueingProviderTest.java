@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Op;
-import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A provider that sends no 429, and whose answers slow down with its queue. */
 class QueueingProviderTest {
@@ -82,15 +80,11 @@ class QueueingProviderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its window stays under the run of calls that shows an outage",
-            withExceptions = KnownFailure.class)
     void aQuietShopSoonNoticesASecondOutage() {
         Model model = afterOutage(Model.warehouse(3, 3)).run(30);
         model.provider.faults = (_, _) -> Fault.HANG;
-        long down = model.run(35).downCount(Op.RESERVE);
 
-        KnownFailure.of(() -> assertThat(down).isEqualTo(3));
+        assertThat(model.run(35).downCount(Op.RESERVE)).isEqualTo(3);
     }
 
     @Test
