@@ -24,4 +24,8 @@ A wait for a card times out only after that note too. A check that finds the goo
 
 **Cost.** A rejection that crosses a pass shows up to a second later. If no provider takes the note, the order reads `delayed`, and `stuck` after the retry budget. Its replay then rejects it. A shopper's wait for a card stays open meanwhile.
 
+**What that fix broke.** A model tester found two ways to a charge after the shopper's time, with `timed_out_challenge_is_charged.py` and `card_is_taken_after_its_timeout.py` in `experiments/finds/0.7.0/recovery`.
+An order that became stuck forgot that it had asked about its challenge for the last time, so its replay took the deferred answer for a new challenge. It now keeps that. And a wait for a card that stayed open took a card, which it now refuses once its time is up. That wait still reads `open` and gives no reason until a provider has the note.
+The tests are the case `challenged` of the second test below, and `suchAnOrderTakesNoCardAfterItsShoppersTime`.
+
 **Tests.** `WrongAfterARestoreTest.aPassThatARejectionHasCrossedReadsTheSameAfterARecovery` and `suchAnOrderIsStuckIfNoProviderTakesTheNoteAndItsReplayRejectsIt`. The first replaces an expected failure that required `closed` both times. It requires the same state both times, which is now `passed`.

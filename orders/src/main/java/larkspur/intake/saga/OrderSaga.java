@@ -129,6 +129,8 @@ public final class OrderSaga {
             StoredOrder order = StoredOrder.get(work.tx(), work.subject());
             if (!(PaymentWaits.awaitsLastAnswer(order) && putsOffRejection(work, order))) {
                 PaymentWaits.shopperNeeded(order, needed);
+            } else if (order.status() == Status.STUCK) {
+                PaymentWaits.keepLastQuestion(order);
             }
         });
         onRejection(OutOfStock.class, (order, lacking) -> {

@@ -81,6 +81,12 @@ public final class PaymentWaits {
         return payment.getAsking() && payment.getAskedAtEnd();
     }
 
+    /** For an order that is stuck with that answer set aside. Its replay must not take the answer for a new challenge. */
+    public static void keepLastQuestion(StoredOrder order) {
+        end(order, Wait.State.CLOSED, "timeout");
+        change(order, payment -> payment.setAsking(true));
+    }
+
     public static void declined(StoredOrder order, PaymentDeclined decline) {
         Cards.tried(order);
         Checkout checkout = isAtPayment(order.state()) ? checkoutOf(order) : null;
@@ -136,7 +142,11 @@ public final class PaymentWaits {
 
     public static boolean needsCard(StoredOrder order) {
         onTime(order);
-        return needs(order.state(), Wait.Need.PAYMENT_TOKEN) && order.state().isUndecided();
+        // The wait outlasts its time while a pass holds its rejection up.
+        return needs(order.state(), Wait.Need.PAYMENT_TOKEN)
+                && order.state().isUndecided()
+                && order.tx().elapsedMillis()
+                        < order.state().waits.getPayment().getWait().getDueMillis();
     }
 
     public static void replaceCard(StoredOrder order, long key, String token, String by) {

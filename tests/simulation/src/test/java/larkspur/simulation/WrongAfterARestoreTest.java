@@ -115,7 +115,7 @@ class WrongAfterARestoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"declined", "out of stock"})
+    @ValueSource(strings = {"declined", "out of stock", "challenged"})
     void suchAnOrderIsStuckIfNoProviderTakesTheNoteAndItsReplayRejectsIt(String rejection) {
         Shop.run(Shop.small(Duration.ofSeconds(30), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
             SeenOrder order = placeToBeRejected(shop, rejection);
@@ -138,6 +138,24 @@ class WrongAfterARestoreTest {
         });
     }
 
+    @Test
+    void suchAnOrderTakesNoCardAfterItsShoppersTime() {
+        Shop.run(Shop.small(Duration.ofMinutes(5), Duration.ofSeconds(1), 3), Plant.NONE, shop -> {
+            SeenOrder order = placeToBeRejected(shop, "out of time");
+            shop.idle(2);
+            shop.fail("refuse void", "refuse unbook");
+            shop.world.clients.shop(Clients.passing(order, "gate"), _ -> {});
+            shop.idle(20);
+
+            assertThat(shop.decide(Checkouts.givingCard(order, "a", "tok_new")).getProblem())
+                    .isEqualTo("no_card_needed");
+
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+        });
+    }
+
     /** It waits before its confirmation, and is rejected once the providers answer, or 15 s from now. */
     private static SeenOrder placeToBeRejected(Shop shop, String rejection) {
         Exchange.Builder request = WaitsTest.waiting(shop, "customer-2", "confirm", Duration.ofDays(30), "cancel");
@@ -146,9 +164,9 @@ class WrongAfterARestoreTest {
                 shop.fail("refuse authorize");
                 request.getPlaceBuilder().setPaymentToken("tok_decline");
             }
-            case "out of time" ->
+            case "out of time", "challenged" ->
                 request.getPlaceBuilder()
-                        .setPaymentToken("tok_decline")
+                        .setPaymentToken(rejection.equals("challenged") ? "tok_challenge" : "tok_decline")
                         .getCheckoutBuilder()
                         .setTries(2)
                         .setTimeoutMillis(15_000);
