@@ -80,3 +80,6 @@ Release 0.7.0 has about five times the tests' CPU of the table above. On a host 
 - Linux shares the CPU between sessions before it does between threads, and every node has a session of its own. All lanes had one between them, so a single node weighed as much as all the tests' commands and browsers together.
 
 So the real clusters now run first and alone, with two or three cores each and a session for each group of lanes. The lanes that only compute follow on all cores. A run that fails ends with three lines for each failed lane, since the causes of two were lost with the middle of the output.
+
+Two runs in that form took 651 s and 690 s up to the end of the real clusters, and all of those lanes passed in both. The second took 1,403 s in all, beside other work. Both were on a host of the usual speed, so the change has not met a slow one as a whole.
+The longest lane of the second round is `unit`, whose modules wait for the adapter's tests, which run in turn for four to six minutes.

@@ -52,3 +52,15 @@ A settled order cost 251, 250 and 251 µs there, against 246, 242 and 254, but t
 - Crowds of 1.5 to 2.5 times the capacity, and the scenarios `reads-h1`, `cold`, `sick`, `hot`, `polls` and `nginx`.
 
 The load may be 10 ms late at its p99. It was later in every `overload` (16 to 24 ms), in the new build's first `reads` (16), in five of the old build's crowds (11 to 35), at 12,500 in run 1, and in all steps above that rate but one. Those runs are only an indication.
+
+## What the later bug fixes cost
+
+Commit 5ad610dd4 and release 0.6.0 ran in turn on a quiet machine, three times each, with `bench/cost --rate 6250` and a window of 25 s after 52 s of warm-up. Each build had its own load. **The result is inconclusive,** since a mistake in our summary lost six of the twelve results.
+
+| | µs an order | Accept p99, ms | Settling p99, ms |
+|---|---|---|---|
+| 0.6.0 | 196, 196, 201 | 22, 21, 22 | 123, 118, 124 |
+| 5ad610dd4 | Lost, 178, 164 | 40, 39 | 181, 177 |
+| 5ad610dd4 with TLS, a backup and an archive | Lost, 203, lost | 40 | 178 |
+
+The two ratios are 0.91 and 0.82, where c251fe7ed had 0.80 to 0.85. `verify` passed in all six plain runs. All three results of 0.6.0 with TLS were lost, so that row's target is still unmeasured. The new build's figure there also puts most of its archiving off.
