@@ -27,7 +27,7 @@ Only calls that no later one has overtaken count as waiting, so orders that hang
 
 The hard part is a provider that is slow without a queue, which no fixed target can tell from a full one. Three things spare it:
 
-- A healthy gate has no window. It gets one when the quickest answers have risen bit by bit from half the time-out to two thirds. A step in latency does not count.
+- A healthy gate has no window. It gets one when the quickest answers have risen bit by bit from half the time-out to two thirds. A step in latency does not count, and nor does a rise that uneven latencies could give by chance.
 - The target rises from a fifth of the time-out. A queue follows it, and sends it back at a half. Otherwise it reaches the time-out after 64 s, which ends the limit.
 - A provider that returns from an outage gets a target of five of its latencies, and so none if it takes 2 s.
 

@@ -29,6 +29,11 @@ final class CongestionWindow {
     /** A queue adds this much latency bit by bit. A provider that has simply become slow adds it at once. */
     private static final double RISE = 0.15;
 
+    /** Uneven latencies rise by chance, and a burst's answers arrive quickest first. Both span about three times the unevenness. */
+    private static final double RISE_PER_UNEVENNESS = 4;
+
+    private static final double UNEVENNESS_ANSWERS = 16;
+
     /** If answers stay slow for so long under the lowest target, no queue of ours is the cause. */
     private static final double SLOW_BY_ITSELF = 3;
 
@@ -50,6 +55,9 @@ final class CongestionWindow {
     private long lastCall;
     private long newestAnsweredCall;
     private double newestLatency;
+
+    /** How far latencies are from the newest call's, on average. A queue answers in order, so it adds hardly any. */
+    private double unevenness;
 
     private double window;
     private double target = 1;
@@ -84,6 +92,7 @@ final class CongestionWindow {
         double timeoutNanos = timeout.get().toNanos();
         double latency = Math.max(1, latencyNanos) / timeoutNanos;
         boolean isUsed = window < MOST_GROWTH * (waiting() + 1);
+        unevenness += (Math.abs(latency - newestLatency) - unevenness) / UNEVENNESS_ANSWERS;
         if (call > newestAnsweredCall) {
             newestAnsweredCall = call;
             newestLatency = latency;
@@ -137,7 +146,7 @@ final class CongestionWindow {
             isReturning = false;
             window = Math.max(CALLS_AT_A_RETURN, (double) waiting());
             target = Math.max(FIRST_TARGET, LATENCIES_AT_A_RETURN * sample);
-        } else if (sample - roseFrom >= RISE) {
+        } else if (sample - roseFrom >= leastRise()) {
             roseFrom = sample;
             close();
         } else if (slowFor > 0) {
@@ -145,6 +154,11 @@ final class CongestionWindow {
         } else if (isLimited()) {
             target += TARGET_RISE_PER_TIMEOUT * time;
         }
+    }
+
+    /** While the target rises, a rise is probably the known queue, and missing it would end the limit. */
+    private double leastRise() {
+        return isLimited() && target > FIRST_TARGET ? RISE : Math.max(RISE, RISE_PER_UNEVENNESS * unevenness);
     }
 
     private void close() {

@@ -55,6 +55,10 @@ final class ModelProvider implements Gate.Endpoint {
 
     double slowness = 1;
     int delayMillis;
+
+    /** Each answer takes up to so much longer, at random. */
+    int spreadMillis;
+
     int refusalMillis = 1;
     int collapses;
     long requests;
@@ -149,6 +153,7 @@ final class ModelProvider implements Gate.Endpoint {
                 queued++;
                 double latency = waitMillis()
                         + delayMillis
+                        + (spreadMillis > 0 ? random.nextInt(spreadMillis) : 0)
                         + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
                 time.after(Math.min(latency, 10_000), () -> {
                     answers += latency < 10_000 ? 1 : 0;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import larkspur.engine.gate.ModelProvider.Fault;
 import larkspur.engine.gate.ModelProvider.Op;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A provider that sends no 429, and whose answers slow down with its queue. */
 class QueueingProviderTest {
@@ -69,6 +71,27 @@ class QueueingProviderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"5000, 3000, 5, 0", "5000, 3000, 5, 100", "4000, 5000, 10, 100", "5000, 3000, 1, 0"})
+    void oneThatIsSlowAndUnevenIsNotHeldBack(int delayMillis, int spreadMillis, int rate, int rush) {
+        Model model = Model.payment(1, rate).run(5);
+        model.provider.delayMillis = delayMillis;
+        model.provider.spreadMillis = spreadMillis;
+        model.provider.faults = (_, luck) -> luck < 0.01 ? Fault.HANG : Fault.NONE;
+        model.burst(rush, false);
+
+        assertThat(model.run(300).takeLongestWaitMillis(model.stations())).isLessThan(2000);
+    }
+
+    @Test
+    void oneThatIsUnevenAndAlsoQueuesIsHeldBack() {
+        Model model = Model.warehouse(3, 300).run(5);
+        model.provider.speed = 300;
+        model.provider.spreadMillis = 3000;
+
+        assertFullAndInTime(model.run(90), 70);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {2000, 4500, 8000})
     void theLimitEndsIfTheProviderStaysSlowAfterItsQueueHasGone(int delayMillis) {
         Model model = Model.warehouse(3, 300).run(5);
@@ -77,6 +100,19 @@ class QueueingProviderTest {
         model.provider.delayMillis = delayMillis;
 
         assertThat(model.run(90).stations()).allMatch(station -> station.firsts.size() < 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Under a limit, noise still passes for a queue", withExceptions = KnownFailure.class)
+    void theLimitEndsIfTheProviderStaysUnevenAfterItsQueueHasGone() {
+        Model model = Model.warehouse(3, 300).run(5);
+        model.provider.speed = 300;
+        model.run(60).provider.speed = Double.POSITIVE_INFINITY;
+        model.provider.delayMillis = 4000;
+        model.provider.spreadMillis = 5000;
+        model.run(120);
+
+        KnownFailure.of(() -> assertThat(model.stations()).allMatch(station -> station.firsts.size() < 10));
     }
 
     @Test
