@@ -18,8 +18,9 @@ A refund without `retry_of` lowers a debt by the part of its amount that falls o
 **What the first fix missed.** It counted the retries that name one refund before all others, spread a refund's share over the debts of all its lines, and matched a debt only by its own lines. A third tester's random walk then had 5 of 400 orders paid wrongly, and none if every refund had `retry_of`. `retries_that_pay_twice.py` in `experiments/finds/0.7.0/retries` has the four cases.
 The order of counting was the wrong tool, since each order is wrong for some history. `Debts` now treats it as a problem of flow. Refunds pay debts in the order of their times, line by line. A named retry was taken only because its debts were owed, so if it finds them paid, it moves an earlier payment to another debt that this could have been for.
 The same walk then had 3 of 700 paid wrongly (`debt_of_two_lines.py`), since one line's refund took a debt's part for another line. Each debt now first gets only its part for that line. Letting every payment move earlier ones would also do, but its work grows with the square of all refunds' lines.
+A fourth tester's run had 1 of 700 (`retry_of_two_debts.py` in `experiments/finds/0.7.0/recovery`). A retry of two debts had stored only the lines that no other retry held, so a refund of the other line did not pay it. Any retry may now be paid by a refund of its family's lines.
 
-**Tests.** Eight in `OwedRefundsTest`: `aRefundOfBothUnitsPaysTheDebtOfOne`, the one after it, and six from `paidDebtsStayPaidAfterARestoreThatLosesTheTimesOfTheirFailures` on. Four in `RefundsTest`, from `aRetryTakesTheUnitsThatAFailedRetryHasGivenBack` on.
+**Tests.** Nine in `OwedRefundsTest`: `aRefundOfBothUnitsPaysTheDebtOfOne`, the one after it, and seven from `paidDebtsStayPaidAfterARestoreThatLosesTheTimesOfTheirFailures` on. Four in `RefundsTest`, from `aRetryTakesTheUnitsThatAFailedRetryHasGivenBack` on.
 
 **Cost.** A refund with `"retry_of": []` can get `too_many_units` where it was taken before. No format changed.
 

@@ -71,7 +71,7 @@ public final class OwedRefunds {
                     failedByLine.computeIfAbsent(line, _ -> new ArrayList<>()).add(refund);
                     partsByLine
                             .computeIfAbsent(line, _ -> new HashMap<>())
-                            .put(refund.getId(), parts.getOrDefault(line, refund.getAmount()));
+                            .put(refund.getId(), parts.getOrDefault(line, parts.isEmpty() ? refund.getAmount() : 0));
                 }
             }
         }

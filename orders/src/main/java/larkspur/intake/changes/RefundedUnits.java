@@ -66,9 +66,9 @@ final class RefundedUnits {
         return left;
     }
 
-    /** A retry without lines may be for any of its family's. */
+    /** A retry may be for any of its family's, since it names only the units that no other retry held. */
     Set<Integer> linesOf(Refund refund) {
-        Stream<Refund> naming = isRetryWithoutLines(refund)
+        Stream<Refund> naming = isRetry(refund)
                 ? families.stream()
                         .filter(family -> hasAny(family, List.of(refund.getId())))
                         .flatMap(List::stream)

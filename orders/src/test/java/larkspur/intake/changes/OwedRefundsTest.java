@@ -195,6 +195,18 @@ class OwedRefundsTest {
     }
 
     @Test
+    void aRetryThatCouldNameOnlySomeOfItsLinesIsPaidByRefundsOfAll() {
+        assertThat(owed(
+                        refund(1, FAILED, 50, TEAPOT),
+                        refund(2, FAILED, 50, TRAY),
+                        retry(refund(3, FAILED, 40, TEAPOT), "1"),
+                        retry(refund(4, FAILED, 60, TRAY), "1", "2"),
+                        refund(5, REFUNDED, 50, TRAY),
+                        refund(6, REFUNDED, 50, TEAPOT)))
+                .isEmpty();
+    }
+
+    @Test
     void aRetryCountsThoughARecoveryListsItFirst() {
         assertThat(owed(refund(2, REFUNDED, 40, TEAPOT), refund(1, FAILED, 40, TEAPOT)))
                 .isEmpty();
